@@ -26,10 +26,10 @@ void Spill::set_unwritten(Page& page, bool is_unwritten) {
     unwritten_bytes_ = unwritten_.size() * page_bytes();
 }
 
-Spill::Page::Page(Spill& spill, ByteView bytes) : spill_(spill) {
+Spill::Page::Page(Spill& spill, ByteView bytes, bool will_last) : spill_(spill) {
     const ByteView page = bytes.substr(0, spill.page_bytes());
-    if (spill.bytes_in_memory_ + page.size() > spill.memory_bytes_) {
-        TANDEM_RARE("a backlog spills to disk");
+    if (will_last || spill.bytes_in_memory_ + page.size() > spill.memory_bytes_) {
+        if (!will_last) TANDEM_RARE("a backlog spills to disk");
         if (try_to_write(page)) {
             spill.write_unwritten();
             return;
@@ -74,6 +74,23 @@ void Spill::Page::append_to(Buffer& out) const {
         throw std::runtime_error("a backlog that was spilled to disk fails its checksum");
     }
     out.grow(room.size());
+}
+
+SpilledBytes::SpilledBytes(Spill& spill, ByteView bytes)
+    : pages_(std::make_shared<std::list<Spill::Page>>()), size_(bytes.size()) {
+    for (std::size_t start = 0; start < bytes.size(); start += spill.page_bytes()) {
+        std::string page(bytes.substr(start, spill.page_bytes()));
+        page.resize(spill.page_bytes());
+        pages_->emplace_back(spill, page, /*will_last=*/true);
+    }
+}
+
+Buffer SpilledBytes::read() const {
+    Buffer bytes;
+    if (!pages_) return bytes;
+    for (const Spill::Page& page : *pages_) page.append_to(bytes);
+    bytes.truncate(size_);
+    return bytes;
 }
 
 }  // namespace tandem

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <atomic>
+#include <list>
 #include <unordered_set>
 
 #include "base/paged_file.hpp"
@@ -11,9 +12,11 @@
 namespace tandem {
 
 struct SpillOptions {
+    static constexpr std::size_t usual_page_bytes = 16U << 10U;
+
     std::shared_ptr<SpillFile> file = std::make_shared<HeapSpillFile>();  // No other Spill may use it.
     std::size_t memory_bytes = 8U << 20U;
-    std::size_t page_bytes = 16U << 10U;
+    std::size_t page_bytes = usual_page_bytes;
 };
 
 // It must outlive its pages.
@@ -53,8 +56,8 @@ private:
 
 class Spill::Page {
 public:
-    // Keeps the first `spill.page_bytes()` of `bytes`.
-    Page(Spill& spill, ByteView bytes);
+    // Keeps the first `spill.page_bytes()` of `bytes`. One that will last for hours leaves the memory to the others.
+    Page(Spill& spill, ByteView bytes, bool will_last = false);
     Page(const Page&) = delete;
     Page& operator=(const Page&) = delete;
     ~Page();
@@ -72,6 +75,22 @@ private:
     std::vector<char> in_memory_;  // Empty if it is in the file.
     std::uint64_t offset_ = 0;
     std::uint64_t checksum_ = 0;
+};
+
+// Bytes of any length that will last, and never change. Copies share them.
+class SpilledBytes {
+public:
+    SpilledBytes() = default;
+    SpilledBytes(Spill& spill, ByteView bytes);
+
+    // Throws as Page::append_to does.
+    [[nodiscard]] Buffer read() const;
+    // Whether one is a copy of the other.
+    friend bool operator==(const SpilledBytes&, const SpilledBytes&) = default;
+
+private:
+    std::shared_ptr<std::list<Spill::Page>> pages_;
+    std::size_t size_ = 0;
 };
 
 }  // namespace tandem

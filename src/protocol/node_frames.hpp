@@ -298,6 +298,13 @@ struct EndedNames {
     std::uint64_t bytes = 0;
 };
 
+// With each Census: whether the shard refuses new idempotency keys.
+struct RoomForKeys {
+    ShardId shard = 0;
+    Generation generation = 0;
+    bool is_lacking = false;
+};
+
 // The copy has run a SplitInPlace, and keeps its child's half until a Bequeath, a Load or a Drop.
 struct Divided {
     ShardId shard = 0;
@@ -306,9 +313,9 @@ struct Divided {
     Position at;
 };
 
-using Any =
-    std::variant<Executed, Leading, Wake, Propose, Snapshot, SnapshotDue, BinReturned, Faulted, Damaged, Census,
-                 Differs, Inherited, WantsSplit, ClockMoved, EndedNames, SnapshotWaits, Divided, UnsealedCuts, Changes>;
+using Any = std::variant<Executed, Leading, Wake, Propose, Snapshot, SnapshotDue, BinReturned, Faulted, Damaged, Census,
+                         Differs, Inherited, WantsSplit, ClockMoved, EndedNames, SnapshotWaits, Divided, UnsealedCuts,
+                         Changes, RoomForKeys>;
 
 }  // namespace from_node
 }  // namespace tandem

@@ -175,6 +175,8 @@ void Lane::handle_node(const Frame& frame) {
         membership->census = frame;
     } else if constexpr (std::is_same_v<Frame, from_node::EndedNames>) {
         membership->ended_names_bytes = frame.bytes;
+    } else if constexpr (std::is_same_v<Frame, from_node::RoomForKeys>) {
+        membership->refuses_new_keys = frame.is_lacking;
     } else if constexpr (std::is_same_v<Frame, from_node::SnapshotWaits>) {
         membership->on(frame);
     }

@@ -1,5 +1,7 @@
 // What a lane tells its shell and the control plane of itself.
+#include <fmt/format.h>
 #include "base/box_ids.hpp"
+
 #include "replication/lane.hpp"
 #include "replication/membership.hpp"
 
@@ -61,6 +63,11 @@ LaneFigures Lane::take_figures() {
         LaneFigures::Node& node = figures.nodes[membership->replica.node()];
         ++(membership->primary ? node.primaries : node.backups);
         if (membership->primary && membership->census) figures.censuses.push_back(*membership->census);
+        if (membership->primary && membership->refuses_new_keys) {
+            figures.alerts.push_back(fmt::format(
+                "shard {} is full of idempotency keys, and takes no new one until some expire: number its inputs",
+                membership->replica.shard()));
+        }
     }
     return figures;
 }

@@ -70,6 +70,7 @@ public:
     Replica replica;
     std::optional<from_node::Census> census;
     std::optional<std::uint64_t> ended_names_bytes;
+    bool refuses_new_keys = false;
 
 private:
     // When a primary first saw an epoch beyond its term's.

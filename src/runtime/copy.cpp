@@ -167,7 +167,8 @@ void Copy::report_as_primary(Buffer& out) {
         state_.digests.propose(workspace_.encoded);
         reports_.put(out, from_node::Propose{state_.id, generation_, workspace_.encoded.view()});
     }
-    if (const bool closed = state_.keys.should_be_closed(); closed != state_.keys.is_closed()) {
+    if (const bool closed = state_.keys.should_be_closed(state_.protocol, workspace_.most_key_bytes);
+        closed != state_.keys.is_closed()) {
         const std::string note = wire::encode(closed ? NoteKind::keys_closed : NoteKind::keys_open);
         reports_.put(out, from_node::Propose{state_.id, generation_, note});
     }
@@ -203,6 +204,7 @@ void Copy::report_census(Buffer& out) {
     reports_.put(
         out, from_node::Census{state_.id, generation_, take_census(state_), restore_in_census_, std::move(backlogs)});
     reports_.put(out, from_node::EndedNames{state_.id, generation_, state_.last_records.bytes()});
+    reports_.put(out, from_node::RoomForKeys{state_.id, generation_, state_.keys.is_closed()});
 }
 
 void Copy::ask_for_tick(Buffer& out) {

@@ -58,6 +58,7 @@ inline constexpr std::size_t burst_bytes = 2 * mib;
 inline constexpr std::size_t transcript_bytes = 32 * mib;
 
 inline constexpr Duration key_age = std::chrono::hours(24);
+// Under protocol 10. Afterwards SplitOptions::most_key_bytes is the only limit.
 inline constexpr std::size_t key_bytes_of_process = 64 * mib;
 inline constexpr std::size_t key_bytes_of_shard = 128 * mib;
 

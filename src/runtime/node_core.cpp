@@ -392,6 +392,7 @@ private:
         if (slot.is_snapshot_postponed) return TANDEM_RARE("a parent's snapshot waits until its child has saved");
         if (slot.snapshot_order.to_save) slot.unsaved_work = {};
         slot.copy->state().residency.begin_purge();
+        slot.copy->state().keys.begin_tidying();
         slot.snapshotter->begin(slot.snapshot_order);
         snapshotting_.insert(slot.snapshot_order.shard);
         write_piece(slot, out);
@@ -411,6 +412,7 @@ private:
     void write_piece(Slot& slot, Buffer& out) {
         on_task_(work::Task::saving);
         if (!slot.copy->state().residency.purge_piece(snapshot_options_.piece_bytes)) return;
+        if (!slot.copy->state().keys.tidy_piece(snapshot_options_.piece_bytes)) return;
         std::optional<from_node::Snapshot> taken = slot.snapshotter->write_piece(*shelf_);
         if (slot.snapshotter->is_waiting()) report_waiting(slot, out);
         if (!taken) return;

@@ -34,9 +34,13 @@ struct SnapshotOptions {
 // When a shard asks to be split.
 struct SplitOptions {
     std::uint64_t large_bytes = std::uint64_t{64} << 20U;  // Beside its largest group.
+    std::uint64_t key_bytes = std::uint64_t{512} << 20U;   // Of idempotency keys. A base passes through memory whole.
     Duration busy_for = std::chrono::seconds(10);          // Its entries have taken three quarters of that time.
     Duration (*cpu_time)() = nullptr;     // The node's. One that only waits for a core gains nothing from a split.
     std::uint32_t first_shard_count = 0;  // Filled in by the NodeCore.
+
+    // A shard that no split can relieve then takes no new key.
+    [[nodiscard]] std::uint64_t most_key_bytes() const { return 4 * key_bytes; }
 };
 
 struct NodeOptions {

@@ -39,7 +39,7 @@ std::vector<std::string> saved_after(const NodeOptions& options, ShardId id, con
     for (std::size_t place = 0; place < shard.processes.size(); ++place)
         keep([&](Buffer& out) { runtime::save_record(shard.processes, place, shard.ran, out); });
     for (auto number = shard.keys.first_number(); number < shard.keys.end_number(); ++number)
-        keep([&](Buffer& out) { runtime::save_record(shard.keys, number, out); });
+        keep([&](Buffer& out) { runtime::save_record(shard.keys.pages(), number, out); });
     return saved;
 }
 

@@ -20,7 +20,10 @@ std::map<std::string, std::string> contents_of(ShardState& shard) {
     });
     for (std::size_t place = 0; place < shard.processes.size(); ++place)
         EXPECT_EQ(shard.processes.find_to_read(std::string(shard.processes.name_at(place)))->place, place);
-    for (auto key = shard.keys.first_number(); key < shard.keys.end_number(); ++key) shard.keys.save_key(key, out);
+    for (auto number = shard.keys.first_number(); number < shard.keys.end_number(); ++number) {
+        const runtime::Key& key = shard.keys.pages().at(number);
+        if (!key.point || shard.splitting->layout.shard_at(*key.point) == shard.id) key.save(out);
+    }
     add("keys");
     shard.subscriptions.save(out);
     add("subscriptions");
@@ -126,6 +129,21 @@ TEST_F(Halves, AParentOpensACutThoughItsChildHasYetToSave) {
     EXPECT_FALSE(runtime::may_take_snapshot(both->parent));
 }
 
+TEST_F(Halves, TheKeyOfAnInputGoesWithItsProcess) {
+    const auto both = family();
+    const KeyId key{wire::Fixed64{1}};
+    for (int nth = 0; nth < count; ++nth)
+        both->parent.keys.add_for_input(name_on(0, nth), key, 1, "reply", both->now, newest_protocol);
+    both->divide();
+    both->inherit();
+    for (int nth = 0; nth < count; ++nth) {
+        const std::string name = name_on(0, nth);
+        const bool has_moved = Layout(shard_count, Family::halving()).shard_of(name) == Family::child_id;
+        EXPECT_EQ((has_moved ? both->child : both->parent).keys.reply(name, key.low), "reply");
+        EXPECT_FALSE((has_moved ? both->parent : both->child).keys.contains(name, key));
+    }
+}
+
 TEST_F(Halves, EachChangesOnlyItsOwnKeys) {
     const auto both = family();
     const KeyId key{wire::Fixed64{1}};
@@ -136,10 +154,10 @@ TEST_F(Halves, EachChangesOnlyItsOwnKeys) {
     EXPECT_EQ(both->parent.keys.reply(a, key.low), "before");
     EXPECT_EQ(both->child.keys.reply(a, key.low), "after");
     both->parent.keys.drop_replies(wire::Fixed64{hash64(a)}, false);
-    EXPECT_EQ(both->parent.keys.find(a, key)->reply, "");
+    EXPECT_EQ(both->parent.keys.reply(a, key.low), "");
     both->child.keys.expire(both->now + 2 * runtime::limits::key_age);
-    EXPECT_EQ(both->child.keys.find(a, key), nullptr);
-    EXPECT_NE(both->parent.keys.find(a, key), nullptr);
+    EXPECT_FALSE(both->child.keys.contains(a, key));
+    EXPECT_TRUE(both->parent.keys.contains(a, key));
     both->child.keys.add(a, key, 2, "again", both->now);
     EXPECT_EQ(both->child.keys.reply(a, key.low), "again");
 }

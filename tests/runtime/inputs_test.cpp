@@ -6,6 +6,8 @@ namespace {
 
 class Inputs : public Story {
 protected:
+    explicit Inputs(Protocol protocol = newest_protocol) : Story(protocol) {}
+
     answer::Any submit(std::string_view producer, std::uint64_t seq, std::vector<Action> actions,
                        const InputNotes& notes = {}) {
         return rig.ask(request::Input{a, producer_id(producer), seq, encode_message(Script{std::move(actions)})},
@@ -150,7 +152,17 @@ TEST_F(Inputs, KeysDifferByAnyOf128Bits) {
     EXPECT_TRUE(is<answer::Reused>(submit("k", 0, {{add, 2}}, {.key = key})));
 }
 
-TEST_F(Inputs, AProcessFullOfKeysTakesNoNewOneAndKeepsTheOld) {
+TEST_F(Inputs, AProcessTakesKeysBeyondTheLimitOfProtocol10) {
+    for (int key = 0; key < 70; ++key) ASSERT_TRUE(is<answer::Saved>(submit(std::to_string(key), 0, asking_for_much)));
+    EXPECT_GT(repeat("0", 0, asking_for_much).size(), 1'000'000);
+}
+
+class InputsOfProtocol10 : public Inputs {
+protected:
+    InputsOfProtocol10() : Inputs(oldest_protocol) {}
+};
+
+TEST_F(InputsOfProtocol10, AProcessFullOfKeysTakesNoNewOneAndKeepsTheOld) {
     int keys = 0;
     while (is<answer::Saved>(submit(std::to_string(keys), 0, asking_for_much))) ASSERT_LT(++keys, 100);
     EXPECT_EQ(keys, 68);
@@ -162,7 +174,7 @@ TEST_F(Inputs, AProcessFullOfKeysTakesNoNewOneAndKeepsTheOld) {
     EXPECT_TRUE(is<answer::Saved>(submit("new", 0, asking)));
 }
 
-TEST_F(Inputs, AShardFullOfKeysTakesNoNewOneUntilSomeExpire) {
+TEST_F(InputsOfProtocol10, AShardFullOfKeysTakesNoNewOneUntilSomeExpire) {
     int keys = 0;
     while (is<answer::Saved>(rig.run(name_on(0, keys % 4), asking_for_much))) ASSERT_LT(++keys, 200);
     EXPECT_EQ(keys, 135);

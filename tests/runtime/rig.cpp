@@ -171,6 +171,7 @@ void Rig::hear(ByteView reports, bool from_primary) {
             }
         },
         [&](const from_node::EndedNames& names) { shards[names.shard].ended_names_bytes = names.bytes; },
+        [](const from_node::RoomForKeys& /*room*/) {},
         [&](const from_node::Faulted& faulted) {
             fault_ = {faulted.shard, {faulted.step, std::string(faulted.reason)}};
         },

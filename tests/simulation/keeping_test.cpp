@@ -68,8 +68,11 @@ std::string clerk(int number) {
 }
 
 struct Office : Bank {
-    explicit Office(std::uint32_t shards, WallTime start = World::first_day)
-        : Bank({.shards = shards, .module = Module::linked(&module_entry<&define_clerk>), .start = start}) {}
+    explicit Office(std::uint32_t shards, WallTime start = World::first_day, const SplitOptions& splits = {})
+        : Bank({.shards = shards,
+                .module = Module::linked(&module_entry<&define_clerk>),
+                .start = start,
+                .splits = splits}) {}
 
     // That field of each clerk's reply, or -1 if it gave none. With `seq` zero, `producer` is an idempotency key.
     std::vector<std::int64_t> ask_all(Chore chore, std::string_view producer, std::uint64_t seq = 0,
@@ -127,6 +130,41 @@ TEST(Keeping, NoKeyExpiresInABlackoutThatCatchesASeedOnItsWay) {
         office.settle();
         EXPECT_THAT(office.ask_all(Chore::count, "key"), Each(1)) << delay.count();
     }
+}
+
+TEST(Keeping, ShardsSplitToMakeRoomForKeysAndEachKeyOutlastsThatAndARestore) {
+    constexpr int rounds = 30;
+    Office office(1, World::first_day, {.key_bytes = 8000});
+    for (int round = 1; round <= rounds; ++round) {
+        ASSERT_THAT(office.ask_all(Chore::count, std::to_string(round)), Each(round));
+        office.cluster.run_for(1s);
+    }
+    office.settle();
+    EXPECT_GE(office.cluster.map().shard_count(), 4);
+    EXPECT_LE(office.cluster.map().shard_count(), 16);
+    Office restored(3);
+    restored.restore(office);
+    for (Office* const each : {&office, &restored}) {
+        for (int round = 1; round <= rounds; ++round)
+            EXPECT_THAT(each->ask_all(Chore::count, std::to_string(round)), Each(round));
+    }
+}
+
+TEST(Keeping, AProcessThatFillsAShardWithKeysHasItToItselfAndRaisesAnAlert) {
+    Office office(1, World::first_day, {.key_bytes = 8000});
+    bool is_full = false;
+    for (int key = 0; !is_full; ++key) {
+        ASSERT_LT(key, 2000);
+        office.client.call({},
+                           request::Input{"clerk/busy", producer_id(std::to_string(key)), 0, encode_message(Errand{})},
+                           [&](const answer::Any& answer) { is_full = std::holds_alternative<answer::Full>(answer); });
+        office.await(office.client);
+        office.cluster.run_for(25ms);
+    }
+    office.cluster.run_for(2s);
+    EXPECT_THAT(office.cluster.alerts(), testing::Contains(testing::HasSubstr("full of idempotency keys")));
+    EXPECT_EQ(office.cluster.map().shard_count(), 3);
+    EXPECT_THAT(office.ask_all(Chore::count, "key"), Each(1));
 }
 
 TEST(Keeping, TimersRunOnThroughASplitWhileTheClocksAreBehind) {

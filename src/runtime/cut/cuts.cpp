@@ -27,7 +27,6 @@ Cuts::Cuts(ShardState& shard) : shard_(shard), queries_(std::make_unique<QueryWa
 Cuts::~Cuts() {
     shard_.has_cuts = false;
     shard_.processes.watch_for_cut(nullptr);
-    shard_.keys.watch_for_cut(nullptr);
 }
 
 void Cuts::begin_entry(Turn& turn, const Entry& entry) {
@@ -70,7 +69,6 @@ void Cuts::take(Turn& turn, CutId id) {
     cut->image->take();
     taken_images_.push_back(cut->image.get());
     shard_.processes.watch_for_cut(this);
-    shard_.keys.watch_for_cut(this);
 }
 
 void Cuts::end_entry(ByteView sends) {
@@ -248,12 +246,6 @@ void Cuts::serve_part(Turn& turn, Subscriber client, const request::ReadCut& rea
 void Cuts::before_process_changes(std::size_t place) {
     for (Image* const image : taken_images_) image->save_process(place);
     queries_->read(place);
-}
-
-void Cuts::before_key_changes(KeyNumber key) {
-    for (const Cut& cut : cuts_) {
-        if (cut.phase != Phase::open && cut.image) cut.image->save_key(key);
-    }
 }
 
 void Cuts::save(const ShardState& shard, Buffer& out) {

@@ -97,8 +97,6 @@ private:
     bool end_silent_backup();
 
     void before_process_changes(std::size_t place) override;
-    void before_key_changes(KeyNumber key) override;
-    void before_key_expires(KeyNumber key) override { before_key_changes(key); }
 
     ShardState& shard_;
     std::vector<Cut> cuts_;

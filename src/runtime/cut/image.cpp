@@ -59,8 +59,9 @@ bool Image::keep_sends(ByteView sends) {
 }
 
 void Image::take() {
-    first_key_ = shard_.keys.first_number();
-    first_process_unit_ = first_key_unit + (contents_.is_backup() ? shard_.keys.end_number() - first_key_ : 0);
+    if (contents_.is_backup()) keys_ = shard_.keys.pages().from(0);
+    first_process_unit_ = first_key_unit + (keys_.end() - keys_.first());
+    saved_.leave_out(first_key_unit, first_process_unit_);
     first_backlog_unit_ = first_process_unit_ + shard_.processes.size();
     if (contents_.is_backup()) backlogs_ = backlog_parts(shard_);
     summary_ = {.units = first_backlog_unit_ + backlogs_.size(),
@@ -91,11 +92,6 @@ void Image::save_process(std::size_t place) {
     if (processes.is_on_disk(place) && needs_process(place))
         return saved_.add_pinned(unit, processes.name_at(place), processes.packed_at(place));
     save(unit);
-}
-
-void Image::save_key(KeyNumber key) {
-    const std::uint64_t unit = first_key_unit + (key - first_key_);
-    if (unit < first_process_unit_) save(unit);
 }
 
 void Image::save(std::uint64_t unit) {
@@ -141,7 +137,7 @@ void Image::read_unit(std::uint64_t unit, Buffer& out) {
 
 void Image::write(std::uint64_t unit, Buffer& out) {
     if (unit == tables_unit) return write_tables(out);
-    if (unit < first_process_unit_) return write_key(first_key_ + (unit - first_key_unit), out);
+    if (unit < first_process_unit_) return write_key(keys_.at(keys_.first() + (unit - first_key_unit)), out);
     if (unit >= first_backlog_unit_) return backlogs_[unit - first_backlog_unit_].write_items(out);
     const ProcessTable& processes = shard_.processes;
     const std::size_t place = unit - first_process_unit_;
@@ -187,10 +183,11 @@ void Image::write_tables(Buffer& out) const {
     for (const EarlierRun& run : shard_.earlier_runs) put_item(out, item::EventHadRun{run.process});
 }
 
-void Image::write_key(KeyNumber key, Buffer& out) const {
+void Image::write_key(const Key& key, Buffer& out) const {
+    if (key.has_left) return;
     Buffer record;
-    shard_.keys.save_key(key, record);
-    put_item(out, item::Key{shard_.processes.name_with_hash(shard_.keys.process_hash_of(key)), record.view()});
+    key.save(record);
+    put_item(out, item::Key{shard_.processes.name_with_hash(static_cast<std::uint64_t>(key.process)), record.view()});
 }
 
 void Image::write_state(const Process& process, Buffer& out) {

@@ -1,4 +1,4 @@
-// What one copy of a shard held at a cut. Nothing is copied at the cut itself: a process or key is saved when it is
+// What one copy of a shard held at a cut. Nothing is copied at the cut itself: a process is saved when it is
 // read, or just before it changes. Every copy that ran the cut from its opening has the same image, so a reader goes
 // on from a new primary where it stopped. No snapshot holds an image, and none affects execution.
 #pragma once
@@ -26,7 +26,6 @@ public:
     void seal(const std::vector<SendNumber>& taken);
 
     void save_process(std::size_t place);
-    void save_key(KeyNumber key);
 
     // False if the cursor is outside what is left. All before it is freed.
     bool skip_to(CutCursor cursor);
@@ -47,7 +46,7 @@ private:
     [[nodiscard]] bool needs_process(std::size_t place) const;
     void prefetch(std::uint64_t unit) const;
     void write_tables(Buffer& out) const;
-    void write_key(KeyNumber key, Buffer& out) const;
+    void write_key(const Key& key, Buffer& out) const;
     void write_scanned(const Process& process, Buffer& out);
     void write_state(const Process& process, Buffer& out);
     void write_letters(ByteView letters, Buffer& out) const;
@@ -58,7 +57,7 @@ private:
     Buffer sends_;  // Until it is sealed.
     std::size_t most_send_bytes_ = 0;
     answer::Cut summary_;
-    KeyNumber first_key_ = 0;
+    KeyPages keys_;
     std::uint64_t first_process_unit_ = 0;
     std::uint64_t first_backlog_unit_ = 0;
     std::vector<BacklogPart> backlogs_;

@@ -126,14 +126,18 @@ public:
 
     bool operator()(const item::Key& key) {
         return read_whole(key.record, [&](wire::Reader& in) {
-            const auto is_truer = [&](Keys::Use& loaded, const Keys::Use& known) {
+            const auto is_truer = [&](Key& loaded, const Key& known) {
                 if (!key.process.empty() || merge_tallies(loaded, known)) return true;
                 // A process comes after its own shard's keys.
                 const bool has_own =
                     !shard_.processes.name_with_hash(static_cast<std::uint64_t>(known.process)).empty();
                 return !has_own && finality_of(loaded.reply) > finality_of(known.reply);
             };
-            shard_.keys.load_key(in, hold_.postponement, is_truer);
+            Key loaded = Key::load(in);
+            if (loaded.has_left) return in.fail();
+            postpone_time(loaded.since, hold_.postponement);
+            if (!loaded.point || turn_.layout().shard_at(*loaded.point) == shard_.id)
+                shard_.keys.absorb(std::move(loaded), is_truer);
         });
     }
 

@@ -128,7 +128,10 @@ public:
         wire::Reader reader(note.payload);
         const auto kind = reader.get<NoteKind>();
         if (kind == NoteKind::pace) return protocol_10::set_pace(turn_, reader.get<protocol_10::Pace>());
-        if (kind != NoteKind::digests) return shard_.keys.set_closed(kind == NoteKind::keys_closed);
+        if (kind != NoteKind::digests) {
+            turn_.killed = true;  // The census has changed.
+            return shard_.keys.set_closed(kind == NoteKind::keys_closed);
+        }
         if (std::optional<Finding> finding = shard_.digests.check(reader.rest())) turn_.finding = std::move(finding);
         audit_sample(turn_);
     }

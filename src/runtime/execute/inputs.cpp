@@ -93,7 +93,7 @@ public:
     }
 
     void answer_held() {
-        if (input_.seq == 0 ? find_key() != nullptr : may_repeat_its_number()) note_repeat();
+        if (input_.seq == 0 ? find_key().has_value() : may_repeat_its_number()) note_repeat();
         answer(answer::Held{});
     }
 
@@ -238,9 +238,10 @@ private:
         must_wait ? answer(answer::Withheld{}) : answer(acknowledgement);
     }
 
-    [[nodiscard]] const Keys::Use* find_key() const {
-        const Keys::Use* const use = shard_.keys.find(input_.process, key_);
-        return use != nullptr ? use : shard_.keys.find(input_.process, KeyId{input_.producer});  // As 0.4.0 kept it.
+    [[nodiscard]] std::optional<Key> find_key() const {
+        if (std::optional<Key> use = shard_.keys.find(input_.process, key_)) return use;
+        // As 0.4.0 kept it.
+        return shard_.keys.find(input_.process, KeyId{input_.producer});
     }
 
     [[nodiscard]] bool may_repeat_its_number() const {
@@ -249,9 +250,9 @@ private:
     }
 
     // These three answer the input if they return false. What they look at, no handler can change.
-    bool has_new_key() {
-        const Keys::Use* const use = find_key();
-        if (use == nullptr) return true;
+    [[gnu::noinline]] bool has_new_key() {
+        const std::optional<Key> use = find_key();
+        if (!use) return true;
         note_repeat();
         const bool is_other = differs([&](InputDigest digest) { return use->had_other_input(digest); });
         is_other ? answer(answer::Reused{}) : acknowledge_repeat(answer::Duplicate{use->reply});
@@ -379,7 +380,7 @@ private:
 
     std::optional<Objection> look_for_room() {
         if (input_.seq == 0) {
-            std::optional<std::string> full = shard_.keys.explain_full(input_.process);
+            std::optional<std::string> full = shard_.keys.explain_full(input_.process, shard_.protocol);
             if (!full) return std::nullopt;
             return answer::Full{turn_.workspace.refusal = std::move(*full)};
         }
@@ -440,7 +441,7 @@ private:
     void count_as_taken() {
         const ByteView reply = turn_.workspace.reply.view();
         if (input_.seq == 0) {
-            shard_.keys.add(input_.process, key_, digest_, reply, shard_.served());
+            shard_.keys.add_for_input(input_.process, key_, digest_, reply, shard_.served(), shard_.protocol);
         } else {
             use_up_number();
         }

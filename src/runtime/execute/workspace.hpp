@@ -40,6 +40,7 @@ struct Workspace {
           old{protocol_10::Stopwatch(options.clock)} {
         activity.unspilled_bytes = &spill.unwritten_bytes();
         checks_indexes = options.checks_indexes;
+        most_key_bytes = options.splits.most_key_bytes();
     }
 
     Layout first_layout;
@@ -64,6 +65,7 @@ struct Workspace {
     std::size_t leaked_bytes = 0;  // By crashes that were undone, as their saved states measure it.
     bool has_freed_much = false;
     bool checks_indexes = false;
+    std::uint64_t most_key_bytes = 0;
     ModuleHash first_module;
     Programs programs;
     TableValues table_values;  // After the modules that destroy them.

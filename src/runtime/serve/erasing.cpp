@@ -78,7 +78,7 @@ KeyId key_in_this_shard(const Turn& turn, const request::Erase& erase) {
     const ShardState& shard = turn.shard;
     const KeyId of_owner = key_of_erasure(erase.once);
     if (turn.shard_of(erase.name) == shard.id) return of_owner;
-    if (shard.keys.find(erase.name, of_owner) != nullptr) return of_owner;
+    if (shard.keys.contains(erase.name, of_owner)) return of_owner;
     return KeyId{wire::Fixed64{hash64("in another shard", static_cast<std::uint64_t>(of_owner.low))}};
 }
 
@@ -109,7 +109,7 @@ std::optional<ErasureMark> find_mark(const ShardState& shard, const request::Era
 // copies of its keys, so there the erasure is carried out once more.
 bool has_carried_out(const Turn& turn, const request::Erase& erase, KeyId once) {
     const ShardState& shard = turn.shard;
-    if (shard.keys.find(erase.name, once) == nullptr) return false;
+    if (!shard.keys.contains(erase.name, once)) return false;
     if (!shard.was_restored || turn.shard_of(erase.name) == shard.id) return true;
     return find_mark(shard, erase).value_or(ErasureMark{}) != ErasureMark{};
 }
@@ -128,8 +128,8 @@ void keep_answer(ShardState& shard, std::string_view name, KeyId once, bool was_
 }
 
 bool found_it_running(const ShardState& shard, std::string_view name, KeyId once) {
-    const Keys::Use* const use = shard.keys.find(name, once);
-    return use != nullptr && !use->reply.empty();
+    const std::optional<Key> use = shard.keys.find(name, once);
+    return use && !use->reply.empty();
 }
 
 // The name may begin a new life before the erasure's client repeats it.
@@ -190,7 +190,7 @@ bool repeat_lost_erasures(Turn& turn, const std::vector<ErasedProcess>& processe
 // Whether the backup has the keys that this erasure left. A client may use a key again once it has expired.
 bool came_before_backup(const ShardState& shard, const std::string& name, const ErasureKey& key) {
     const std::optional<KeptMark> kept = find_kept_mark(shard, {name, key.once});
-    return kept && shard.keys.find(name, key_of_erasure(key.once)) != nullptr &&
+    return kept && shard.keys.contains(name, key_of_erasure(key.once)) &&
            key.used_at - kept->made_at < erasure_shows_in_backups_for;
 }
 

@@ -57,14 +57,14 @@ bool passes_guard(Turn& turn, Subscriber client, const request::Guarded& guarded
     }
     const auto destruction = destruction_in(guarded.command, process != nullptr && process->is_alive(), parked);
     // A gateway's own repeat gets the first answer.
-    if (destruction && shard.keys.find(guarded.process, destruction->own_key) != nullptr) return true;
+    if (destruction && shard.keys.contains(guarded.process, destruction->own_key)) return true;
     if (guarded.parked_by && parked != nullptr && parked->since > *guarded.parked_by) {
         turn.answer(client, answer::NotFound{});
         return false;
     }
     if (!guarded.is_bare || !destruction) return true;
     const KeyId mark = key_of_bare(destruction->kind);
-    if (shard.keys.find(guarded.process, mark) == nullptr) {
+    if (!shard.keys.contains(guarded.process, mark)) {
         if (destruction->leaves_mark) shard.keys.add(guarded.process, mark, 0, "", shard.served());
         return true;
     }

@@ -47,7 +47,7 @@ void serve_resume_key(Turn& turn, Subscriber client, const request::KeyResumeAll
     ShardState& shard = turn.shard;
     const InputDigest digest = digest_from(static_cast<std::uint64_t>(key.digest));
     const KeptTally fresh{fenced_at};
-    if (const Keys::Use* const use = shard.keys.find(owner_of_tallies, {key.once}); use == nullptr) {
+    if (const std::optional<Key> use = shard.keys.find(owner_of_tallies, {key.once}); !use) {
         shard.keys.add(owner_of_tallies, {key.once}, digest, wire::encode(fresh), shard.served());
         shard.keys.add(owner_of_refusals, {key.once}, digest, "", shard.served());
     } else if (use->had_other_input(digest)) {
@@ -75,7 +75,7 @@ void tally_resume(Turn& turn, ProducerId once, const schema::Problem& refusal) {
     if (refusal) shard.keys.set_reply(owner_of_refusals, once, *refusal);
 }
 
-bool merge_tallies(Keys::Use& loaded, const Keys::Use& known) {
+bool merge_tallies(Key& loaded, const Key& known) {
     if (known.process != wire::Fixed64{hash64(owner_of_tallies)}) return false;
     std::optional<KeptTally> merged = wire::decode<KeptTally>(known.reply);
     const std::optional<KeptTally> other = wire::decode<KeptTally>(loaded.reply);

@@ -12,7 +12,7 @@ void finish_tally(Turn& turn, Subscriber client, ProducerId once);
 // For one process that the command has acted on for the first time. It does nothing if the command has no key.
 void tally_resume(Turn& turn, ProducerId once, const schema::Problem& refusal);
 // For a restore that meets a key twice. False if it is no tally, and otherwise `loaded` now has the counts of both.
-bool merge_tallies(Keys::Use& loaded, const Keys::Use& known);
+bool merge_tallies(Key& loaded, const Key& known);
 // For an erasure, since a refusal can quote a state.
 void forget_tallied_refusals(ShardState& shard);
 

@@ -374,7 +374,7 @@ private:
                  bool primary_found_none = false) {
         const KeyId key = key_of_command(once);
         const InputDigest digest = digest_from(hash64(verb));
-        if (shard_.keys.find(name, key) == nullptr) {
+        if (!shard_.keys.contains(name, key)) {
             Buffer outcome;
             if (Process* const process = shard_.processes.find(name);
                 primary_found_none || process == nullptr || !process->is_alive()) {
@@ -388,7 +388,7 @@ private:
             }
             shard_.keys.add(name, key, digest, outcome.view(), shard_.served());
         }
-        const Keys::Use& use = *shard_.keys.find(name, key);
+        const Key use = shard_.keys.find(name, key).value_or(Key{});
         if (use.had_other_input(digest)) return answer(answer::Reused{});
         // The process has been erased since.
         if (use.reply.empty() || use.reply == forgotten_notice()) return answer(answer::NotFound{});

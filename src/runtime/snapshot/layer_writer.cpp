@@ -26,8 +26,7 @@ LayerWriter::LayerWriter(ShardState& shard, Buffer tables, Changes contents, std
       piece_bytes_(piece_bytes),
       tries_loading_(shard.states_tried_at != shard.position.index),
       unsaved_(std::move(contents.processes)),
-      next_key_(std::max(contents.first_key, shard.keys.first_number())),
-      end_key_(shard.keys.end_number()),
+      keys_(shard.keys.pages().from(contents.first_key)),
       blocks_(std::move(blocks)),
       written_{bin} {
     // The table may have shrunk since some of them changed.
@@ -84,11 +83,6 @@ void LayerWriter::prefetch_ahead_of(std::size_t place) {
     for (const std::size_t each : places) processes.prefetch_state(each);
 }
 
-void LayerWriter::save_keys_through(KeyNumber last) {
-    for (; next_key_ <= last && next_key_ < end_key_; ++next_key_)
-        add([&](Buffer& out) { save_record(shard_.keys, next_key_, out); });
-}
-
 bool LayerWriter::write_piece(NodeShelf& shelf) {
     if (pieces_.size() <= 1) save_piece();
     shelve_piece(shelf);
@@ -101,8 +95,8 @@ bool LayerWriter::write_piece(NodeShelf& shelf) {
 
 void LayerWriter::save_piece() {
     while (pieces_.empty() || pieces_.back().size() < piece_bytes_) {
-        if (next_key_ < end_key_) {
-            save_keys_through(next_key_);
+        if (next_key_ < keys_.end()) {
+            add([&](Buffer& out) { save_record(keys_, next_key_++, out); });
         } else if (!on_disk_.empty()) {
             save_process(shard_.processes.take_as_stored(on_disk_));
         } else if (const std::optional<std::size_t> place = unsaved_.first_from(next_place_)) {

@@ -21,9 +21,8 @@ public:
     LayerWriter(ShardState& shard, Buffer tables, Changes contents, std::vector<BlockPtr> blocks, BinNumber bin,
                 std::size_t piece_bytes);
 
-    // These two leave out what has been saved already, or is not part of the layer.
+    // It leaves out what has been saved already, or is not part of the layer.
     void save_process(std::size_t place);
-    void save_keys_through(KeyNumber last);
     // True once the whole layer is in the bin.
     bool write_piece(NodeShelf& shelf);
     [[nodiscard]] Shelved written() const { return written_; }
@@ -36,7 +35,7 @@ private:
     template <class Write>
     void add(Write&& write);
     [[nodiscard]] bool has_saved_all() const {
-        return blocks_.empty() && next_key_ == end_key_ && !unsaved_.first_from(next_place_);
+        return blocks_.empty() && next_key_ == keys_.end() && !unsaved_.first_from(next_place_);
     }
     void plan_reads();
     void prefetch_ahead_of(std::size_t place);
@@ -52,8 +51,8 @@ private:
     std::size_t prefetched_until_ = 0;
     std::size_t next_place_ = 0;          // None below it is unsaved.
     std::vector<std::uint32_t> on_disk_;  // Places, of which some may have been saved since.
-    KeyNumber next_key_;
-    const KeyNumber end_key_;
+    const KeyPages keys_;
+    KeyNumber next_key_ = keys_.first();
     std::vector<BlockPtr> blocks_;  // Unsaved.
     // Saved, but not yet in the bin. A process is saved in one call, so a piece may be far above `piece_bytes_`.
     std::deque<Buffer> pieces_;

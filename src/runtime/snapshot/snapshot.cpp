@@ -88,28 +88,12 @@ void save_inputs(const ShardState& shard, Buffer& out) {
     shard.producer_names.save(out);
 }
 
-void load_keys(Keys& keys, const std::vector<Layer>& layers, wire::Reader& tables, const Remains* remains) {
-    const std::uint64_t count = keys.load(tables);
-    const std::uint64_t may_lack =
-        remains == nullptr ? 0 : remains->shard.keys.end_number() - remains->shard.keys.first_number();
-    Buffer kept;
-    for (const auto& [record, layer] : newest_records(layers, RecordKind::key, keys.first_number(), count, may_lack)) {
-        if (layer == nullptr) {
-            if (remains == nullptr || !remains->has_key(keys.end_number())) return tables.fail();
-            kept.clear();
-            remains->shard.keys.save_key(keys.end_number(), kept);
-        }
-        wire::Reader in(layer == nullptr ? kept.view() : record);
-        keys.load_key(in);
-        if (!in.ok() || !in.done()) return tables.fail();
-    }
-    if (keys.end_number() - keys.first_number() != count) tables.fail();
-}
-
-void load_inputs(ShardState& shard, const std::vector<Layer>& layers, wire::Reader& in, const Remains* remains) {
+// Returns the number of keys.
+std::uint64_t load_inputs(ShardState& shard, wire::Reader& in) {
     in.read(shard.unserved);
-    load_keys(shard.keys, layers, in, remains);
+    const std::uint64_t keys = shard.keys.load(in);
     shard.producer_names.load(in);
+    return keys;
 }
 
 // An increment may come from another copy than its base. If the two ever differed, their records may not fit together.
@@ -118,13 +102,14 @@ wire::Fixed64 checksum_of_records(const ShardState& shard) {
 }
 
 // Those that come before the processes. Without `programs`, the shard is only fit to be looked at.
-void load_tables(ShardState& shard, const std::vector<Layer>& layers, wire::Reader& in, Workspace& workspace,
-                 Programs* programs, const Remains* remains) {
+// Returns the number of keys.
+std::uint64_t load_tables(ShardState& shard, const std::vector<Layer>& layers, wire::Reader& in, Workspace& workspace,
+                          Programs* programs, const Remains* remains) {
     if (in.get<bool>()) throw OlderRulesNeeded();
     load_head(shard, in, programs);
     shard.digests.load(in);
     shard.outbox.load(in, workspace.spill);
-    load_inputs(shard, layers, in, remains);
+    const std::uint64_t keys = load_inputs(shard, in);
     shard.endings.load(in);
     shard.last_records.load(in);
     in.read(shard.caution);
@@ -145,6 +130,7 @@ void load_tables(ShardState& shard, const std::vector<Layer>& layers, wire::Read
     shard.recent_inputs.load(in);
     in.read(shard.was_restored);
     if (in.get<bool>()) in.read(ensure(shard.hold));
+    return keys;
 }
 
 std::vector<Layer> open_snapshot(ByteView snapshot) {
@@ -195,9 +181,9 @@ void save_record(const ProcessTable& processes, std::size_t place, std::span<con
     put_in_place(out, [&] { processes.write_record(place, number_among(modules, processes.type_at(place)), out); });
 }
 
-void save_record(const Keys& keys, KeyNumber number, Buffer& out) {
+void save_record(const KeyPages& keys, KeyNumber number, Buffer& out) {
     wire::put(out, RecordKind::key, number);
-    put_in_place(out, [&] { keys.save_key(number, out); });
+    put_in_place(out, [&] { keys.at(number).save(out); });
 }
 
 void save_tables(ShardState& shard, Buffer& out) {
@@ -252,12 +238,14 @@ void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
 }
 
 bool SnapshotLoader::load_piece(std::size_t bytes) {
+    shard_.keys.use(workspace_.spill);
     if (snapshot_.empty()) {
         // A later shard gets its modules from its parent.
         if (shard_.id < workspace_.first_layout.size()) run_first_module(shard_, workspace_);
         return true;
     }
     if (layers_.empty()) load_up_to_processes();
+    if (keys_ && !keys_->load_piece(bytes)) return false;
     for (std::size_t loaded = 0; next_record_ < records_.size() && tables_.ok(); ++next_record_) {
         if (loaded >= bytes) return false;
         prefetch_for_records(std::span(records_).subspan(next_record_), shard_.processes);
@@ -309,7 +297,8 @@ std::size_t SnapshotLoader::keep_next_process() {
 void SnapshotLoader::load_up_to_processes() {
     layers_ = open_snapshot(snapshot_);
     tables_ = wire::Reader(layers_.back().head.tables);
-    load_tables(shard_, layers_, tables_, workspace_, &workspace_.programs, remains_);
+    const std::uint64_t keys = load_tables(shard_, layers_, tables_, workspace_, &workspace_.programs, remains_);
+    if (tables_.ok()) keys_.emplace(shard_.keys, keys, layers_, remains_);
     const std::uint64_t count = tables_.varint();
     tables_.read(checksum_);
     records_ = newest_records(layers_, RecordKind::process, 0, count,

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "runtime/execute/turn.hpp"
+#include "runtime/snapshot/key_loader.hpp"
 #include "runtime/snapshot/layers.hpp"
 #include "runtime/snapshot/patch.hpp"
 #include "runtime/state/process_record.hpp"
@@ -15,7 +16,7 @@ void load_process(ShardState& shard, wire::Reader& in, std::span<const ModuleHas
 // These append a LayerRecord. With `is_loadable`, the saved state is loaded on trial.
 void save_record(const ProcessTable& processes, std::size_t place, std::span<const ModuleHash> modules, Buffer& out);
 void save_record(const Process& process, std::span<const ModuleHash> modules, Buffer& out, bool* is_loadable = nullptr);
-void save_record(const Keys& keys, KeyNumber number, Buffer& out);
+void save_record(const KeyPages& keys, KeyNumber number, Buffer& out);
 
 void run_first_module(ShardState& shard, Workspace& workspace);
 // Fills a new ShardState; an empty snapshot is a shard's beginning. Throws std::runtime_error, saying why, if the
@@ -29,7 +30,7 @@ public:
     SnapshotLoader(ShardState& shard, ByteView snapshot, Workspace& workspace, const Remains* remains = nullptr)
         : shard_(shard), snapshot_(snapshot), workspace_(workspace), remains_(remains) {}
 
-    // Loads about so many bytes of processes. True once the shard is whole.
+    // Loads about so many bytes of keys or processes. True once the shard is whole.
     bool load_piece(std::size_t bytes);
 
 private:
@@ -45,6 +46,7 @@ private:
     const Remains* remains_;
     std::vector<Layer> layers_;  // Empty before the first piece.
     wire::Reader tables_{{}};
+    std::optional<KeyLoader> keys_;
     std::vector<std::pair<ByteView, const Layer*>> records_;
     std::size_t next_record_ = 0;
     wire::Fixed64 checksum_{};

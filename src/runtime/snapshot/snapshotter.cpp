@@ -34,13 +34,8 @@ void Snapshotter::before_process_changes(std::size_t place) {
 }
 
 void Snapshotter::before_key_changes(KeyNumber key) {
-    if (writer_) writer_->save_keys_through(key);
     first_changed_key_ = std::min(first_changed_key_, key);
     recent_.note_key(key);
-}
-
-void Snapshotter::before_key_expires(KeyNumber key) {
-    if (writer_) writer_->save_keys_through(key);
 }
 
 std::uint64_t Snapshotter::unsaved_bytes() const {

@@ -55,7 +55,6 @@ private:
                                                        std::size_t table_bytes) const;
     void before_process_changes(std::size_t place) override;
     void before_key_changes(KeyNumber key) override;
-    void before_key_expires(KeyNumber key) override;
     [[nodiscard]] std::uint64_t unsaved_bytes() const;
 
     ShardState& shard_;

@@ -60,7 +60,7 @@ std::shared_ptr<Half> set_aside_half(Turn& turn, ShardId child) {
     half->subscriptions = parent.subscriptions.take_if(has_left);
     half->parked = take_names(parent.parked, range);
     half->awaiting_tick = take_names(parent.awaiting_tick, range);
-    half->keys = parent.keys.share();
+    half->keys = parent.keys.divide(range);
     half->consumers = share_consumers(parent);
     keep_own_part(turn, [&](ByteView process) { return !range.contains(point_of(process)); });
     return half;

@@ -17,7 +17,7 @@ struct Half {
     Names parked;
     Names awaiting_tick;
     Subscriptions subscriptions;
-    Keys keys;  // All of the parent's, since a key knows its process only by a hash of the whole name.
+    Keys keys;
     std::unique_ptr<Consumers> consumers;
 };
 

@@ -74,6 +74,35 @@ std::optional<Point> cut_for_size(const ProcessTable& processes, std::uint64_t l
     return bytes.cut_off(large_bytes * 3 / 8).first;
 }
 
+// At the middle of a sample. A group that has most of the keys so comes to have a shard to itself, and if it fills
+// that, nobody else is refused.
+std::optional<Point> cut_for_keys(const KeyPages& keys, Range range, std::uint64_t large_bytes) {
+    constexpr KeyNumber places = 32;
+    constexpr KeyNumber keys_at_each = 64;
+    if (keys.bytes() < large_bytes || keys.has_untidy_split() || range.width() == 1) return std::nullopt;
+    std::map<Point, std::uint64_t> weights;
+    std::uint64_t total = 0;
+    for (KeyNumber place = 0; place < places; ++place) {
+        const KeyNumber first = keys.first() + (keys.end() - keys.first()) * place / places;
+        for (KeyNumber number = first; number < std::min(first + keys_at_each, keys.end()); ++number) {
+            const Key& key = keys.at(number);
+            const std::uint64_t weight = key.has_left ? 0 : sizeof key.id + key.reply.size();
+            if (key.point) weights[*key.point] += weight;
+            total += weight;
+            if (key.reply.size() > SpillOptions::usual_page_bytes) break;  // Each is a read of its own.
+        }
+    }
+    std::uint64_t placed = 0;
+    for (const auto& [point, weight] : weights) placed += weight;
+    if (2 * placed < total) return std::nullopt;  // Both halves would keep the others.
+    std::uint64_t below = 0;
+    for (const auto& [point, weight] : weights) {
+        below += weight;
+        if (2 * below > placed) return point == range.from ? point + 1 : point;
+    }
+    return std::nullopt;
+}
+
 // Nothing is gained if one group has most of the work.
 std::optional<Point> cut_for_work(const ShardState& shard) {
     const Weights events(shard.processes, [&](const ProcessTable& processes, std::size_t place) -> std::uint64_t {
@@ -102,6 +131,9 @@ void SplitAdvisor::review(const ShardState& shard, Edition edition, const SplitO
 std::optional<SplitWish> SplitAdvisor::choose_cut(const ShardState& shard, const SplitOptions& options) const {
     if (shard.hold) return std::nullopt;
     std::optional<Point> at = cut_for_size(shard.processes, large_bytes_of(shard, options));
+    const Range range = shard.splitting ? shard.splitting->layout.range_of(shard.id)
+                                        : Layout(options.first_shard_count).range_of(shard.id);
+    if (!at) at = cut_for_keys(shard.keys.pages(), range, options.key_bytes);
     if (!at && is_busy_) at = cut_for_work(shard);
     return at ? std::optional(SplitWish{edition_, *at}) : std::nullopt;
 }

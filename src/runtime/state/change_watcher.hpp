@@ -14,8 +14,8 @@ public:
 
     // Only for the first change at that place since ProcessTable::take_changes.
     virtual void before_process_changes(std::size_t place) = 0;
-    virtual void before_key_changes(KeyNumber key) = 0;
-    virtual void before_key_expires(KeyNumber key) = 0;
+    // That key, and perhaps later ones.
+    virtual void before_key_changes(KeyNumber /*key*/) {}
 };
 
 }  // namespace tandem::runtime

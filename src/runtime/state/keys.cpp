@@ -4,8 +4,7 @@
 
 #include <utility>
 
-#include "base/bounded_time.hpp"
-#include "protocol/notice.hpp"
+#include "base/protocol_11.hpp"
 #include "runtime/limits.hpp"
 
 namespace tandem::runtime {
@@ -15,153 +14,155 @@ wire::Fixed64 mix(std::string_view process, wire::Fixed64 low) {
     return wire::Fixed64{hash64(process, static_cast<std::uint64_t>(low))};
 }
 
-ByteView erased_refusal() {
-    static const std::string sealed = seal(Notice{Notice::Kind::refused, "the reason was erased with the process"});
-    return sealed;
+Key make_key(std::string_view process, KeyId key, InputDigest digest, ByteView reply, WallTime now) {
+    return {{mix(process, key.low), key.high}, now, digest, wire::Fixed64{hash64(process)}, std::string(reply)};
 }
 
 }  // namespace
 
-bool is_erased_reply(ByteView reply) {
-    return reply == forgotten_notice() || reply == erased_refusal();
+std::optional<KeyNumber> Keys::number_of(wire::Fixed64 low, std::optional<wire::Fixed64> high) const {
+    for (const KeyNumber number : index_.candidates(static_cast<std::uint64_t>(low))) {
+        if (number < first_number()) break;
+        const Key& key = pages_.at(number);
+        if (!key.has_left && key.id == KeyId{low, high.value_or(key.id.high)}) return number;
+    }
+    return std::nullopt;
 }
 
-const Keys::Use* Keys::find(std::string_view process, KeyId key) const {
-    const auto found = uses_.find(KeyId{mix(process, key.low), key.high});
-    return found == uses_.end() ? nullptr : &found->second;
+std::optional<Key> Keys::find(std::string_view process, KeyId key) const {
+    const std::optional<KeyNumber> number = number_of(mix(process, key.low), key.high);
+    return number ? std::optional(pages_.at(*number)) : std::nullopt;
+}
+
+ByteView Keys::reply(std::string_view process, wire::Fixed64 low) const {
+    const std::optional<KeyNumber> number = number_of(mix(process, low), std::nullopt);
+    if (!number) return {};
+    return reply_ = pages_.at(*number).reply;
 }
 
 void Keys::add(std::string_view process, KeyId key, InputDigest digest, ByteView reply, WallTime now) {
-    insert({{mix(process, key.low), key.high}, now}, {digest, wire::Fixed64{hash64(process)}, std::string(reply)});
+    if (!contains(process, key)) append(make_key(process, key, digest, reply, now));
 }
 
-void Keys::insert(const Age& age, Use use) {
-    use.number = end_number();
-    const auto [added, is_new] = uses_.emplace(age.id, std::move(use));
-    if (!is_new) return;
-    oldest_first_.push_back(age);
-    checksum_ ^= static_cast<std::uint64_t>(age.id.low);
-    count(added->second, 1);
+void Keys::add_for_input(std::string_view process, KeyId key, InputDigest digest, ByteView reply, WallTime now,
+                         Protocol protocol) {
+    Key made = make_key(process, key, digest, reply, now);
+    if (protocol >= since::placed_keys) made.point = point_of(process);
+    append(std::move(made));
 }
 
-void Keys::count(const Use& use, std::int64_t times) {
+void Keys::append(Key key) {
+    if (!key.has_left) {
+        const auto microseconds = static_cast<std::uint64_t>(key.since.time_since_epoch().count());
+        index_.add(static_cast<std::uint64_t>(key.id.low), end_number(), microseconds, pages_.spill());
+    }
+    has_had_placed_ |= key.point.has_value();
+    count(key, 1);
+    pages_.push_back(std::move(key));
+}
+
+void Keys::count(const Key& key, std::int64_t times) {
     constexpr std::int64_t bookkeeping = 128;
-    const std::int64_t change = times * (bookkeeping + std::ssize(use.reply));
+    if (!key.is_unplaced()) return;
+    checksum_ ^= static_cast<std::uint64_t>(key.id.low);
+    const std::int64_t change = times * (bookkeeping + std::ssize(key.reply));
     bytes_ += change;
-    std::int64_t& of_process = bytes_by_process_[use.process];
+    std::int64_t& of_process = bytes_by_process_[key.process];
     of_process += change;
-    if (of_process == 0) bytes_by_process_.erase(use.process);
+    if (of_process == 0) bytes_by_process_.erase(key.process);
+}
+
+void Keys::change(KeyNumber number, const auto& alter) {
+    if (watcher_ != nullptr) watcher_->before_key_changes(number);
+    Key key = pages_.at(number);
+    count(key, -1);
+    alter(key);
+    count(key, 1);
+    pages_.replace(number, std::move(key));
 }
 
 void Keys::set_reply(std::string_view process, wire::Fixed64 low, ByteView reply) {
-    const auto found = uses_.find(mix(process, low));
-    if (found != uses_.end()) replace_reply(found->second, reply);
+    if (const std::optional<KeyNumber> number = number_of(mix(process, low), std::nullopt))
+        change(*number, [&](Key& key) { std::string(reply).swap(key.reply); });
 }
 
 std::vector<wire::Fixed64> Keys::processes_that_had(InputDigest digest) const {
     std::vector<wire::Fixed64> processes;
-    for (const auto& [id, use] : uses_) {
-        if (use.digest == digest) processes.push_back(use.process);
+    for (const KeyNumber number : pages_.unplaced(std::nullopt)) {
+        if (const Key& key = pages_.at(number); key.digest == digest) processes.push_back(key.process);
     }
     return processes;
 }
 
 void Keys::drop_replies(wire::Fixed64 hash_of_process, bool tells_repeats) {
-    if (!bytes_by_process_.contains(hash_of_process)) return;
-    for (auto& [id, use] : uses_) {
-        if (use.process != hash_of_process || use.reply.empty()) continue;
-        if (!tells_repeats || use.digest == 0) {  // What an erasure notes for itself has no digest.
-            replace_reply(use, {});
-        } else if (notice_in(use.reply, Notice::Kind::refused)) {
-            replace_reply(use, erased_refusal());
-        } else {
-            replace_reply(use, forgotten_notice());
-        }
+    if (has_had_placed_) {
+        if (watcher_ != nullptr) watcher_->before_key_changes(first_number());
+        pages_.erase_replies(hash_of_process, tells_repeats);
     }
-}
-
-void Keys::replace_reply(Use& use, ByteView reply) {
-    if (watcher_ != nullptr) watcher_->before_key_changes(use.number);
-    if (cut_watcher_ != nullptr) cut_watcher_->before_key_changes(use.number);
-    count(use, -1);
-    std::string(reply).swap(use.reply);
-    count(use, 1);
-}
-
-ByteView Keys::reply(std::string_view process, wire::Fixed64 low) const {
-    const auto found = uses_.find(mix(process, low));
-    return found == uses_.end() ? ByteView{} : found->second.reply;
+    if (!bytes_by_process_.contains(hash_of_process)) return;
+    for (const KeyNumber number : pages_.unplaced(hash_of_process)) {
+        if (!pages_.at(number).reply.empty()) change(number, [&](Key& key) { key.erase_reply(tells_repeats); });
+    }
 }
 
 void Keys::expire(WallTime now) {
-    while (!empty() && now - oldest_first_.front().since > limits::key_age) {
-        if (watcher_ != nullptr) watcher_->before_key_expires(first_number_);
-        if (cut_watcher_ != nullptr) cut_watcher_->before_key_expires(first_number_);
-        const auto found = uses_.find(oldest_first_.front().id);
-        count(found->second, -1);
-        checksum_ ^= static_cast<std::uint64_t>(found->first.low);
-        uses_.erase(found);
-        oldest_first_.pop_front();
-        ++first_number_;
-    }
-    if (empty()) uses_ = decltype(uses_)();  // Gives its memory back.
+    pages_.drop_older(now - limits::key_age, [&](const Key& key) { count(key, -1); });
+    index_.forget_below(first_number());
+    has_had_placed_ &= !empty();
+    std::string().swap(reply_);
 }
 
-std::optional<std::string> Keys::explain_full(std::string_view process) const {
-    const auto explain = [](std::string_view whose, std::size_t limit) {
+std::optional<std::string> Keys::explain_full(std::string_view process, Protocol protocol) const {
+    const auto explain = [](std::string_view whose, std::string_view amount) {
         return fmt::format(
-            "{} keeps {} MiB of idempotency keys and their replies, and takes no new key until some are a day old: "
+            "{} keeps {} of idempotency keys and their replies, and takes no new key until some are a day old: "
             "number the inputs with Tandem-Producer and Tandem-Seq instead",
-            whose, limit / limits::mib);
+            whose, amount);
     };
+    const auto in_mib = [](std::size_t limit) { return fmt::format("{} MiB", limit / limits::mib); };
+    if (protocol >= since::placed_keys)
+        return is_closed_ ? std::optional(explain("the process's shard", "the most that it can")) : std::nullopt;
     const auto own = bytes_by_process_.find(wire::Fixed64{hash64(process)});
-    if (own != bytes_by_process_.end() && std::cmp_greater_equal(own->second, limits::key_bytes_of_process)) {
-        return explain(process, limits::key_bytes_of_process);
-    }
+    if (own != bytes_by_process_.end() && std::cmp_greater_equal(own->second, limits::key_bytes_of_process))
+        return explain(process, in_mib(limits::key_bytes_of_process));
     if (!is_closed_) return std::nullopt;
-    return explain("the process's shard", limits::key_bytes_of_shard);
+    return explain("the process's shard", in_mib(limits::key_bytes_of_shard));
 }
 
-bool Keys::should_be_closed() const {
-    return std::cmp_greater_equal(bytes_, limits::key_bytes_of_shard);
+bool Keys::should_be_closed(Protocol protocol, std::uint64_t most_bytes) const {
+    return protocol >= since::placed_keys ? pages_.bytes() >= most_bytes
+                                          : std::cmp_greater_equal(bytes_, limits::key_bytes_of_shard);
 }
 
-std::uint64_t Keys::process_hash_of(KeyNumber number) const {
-    return static_cast<std::uint64_t>(uses_.at(oldest_first_[number - first_number_].id).process);
-}
-
-Keys Keys::share() const {
-    Keys keys = *this;
-    keys.watcher_ = keys.cut_watcher_ = nullptr;
-    return keys;
+Keys Keys::divide(Range range) {
+    Keys half = *this;
+    half.watcher_ = nullptr;
+    if (!has_had_placed_) return half;
+    if (watcher_ != nullptr) watcher_->before_key_changes(first_number());
+    half.pages_.keep_only(range);
+    pages_.keep_only({0, range.from});
+    return half;
 }
 
 void Keys::save(Buffer& out) const {
-    wire::put(out, is_closed_, first_number_, oldest_first_.size());
-}
-
-void Keys::save_key(KeyNumber number, Buffer& out) const {
-    const Age& age = oldest_first_[number - first_number_];
-    const Use& use = uses_.at(age.id);
-    wire::put(out, age, use.digest, use.process, use.reply);
+    wire::put(out, is_closed_, first_number(), end_number() - first_number());
 }
 
 std::uint64_t Keys::load(wire::Reader& in) {
     in.read(is_closed_);
-    in.read(first_number_);
+    pages_.begin_at(in.get<KeyNumber>());
     return in.varint();
 }
 
-void Keys::load_key(wire::Reader& in, Duration postponement, const IsTruer& is_truer) {
-    auto age = in.get<Age>();
-    postpone_time(age.since, postponement);
-    Use loaded{in.get<InputDigest>(), in.get<wire::Fixed64>(), in.get<std::string>()};
-    const auto known = is_truer ? uses_.find(age.id) : uses_.end();
-    if (known == uses_.end()) return insert(age, std::move(loaded));
-    if (!is_truer(loaded, known->second)) return;
-    replace_reply(known->second, loaded.reply);
-    known->second.digest = loaded.digest;
-    oldest_first_[known->second.number - first_number_].since = age.since;
+void Keys::absorb(Key loaded, const IsTruer& is_truer) {
+    const std::optional<KeyNumber> number = number_of(loaded.id.low, loaded.id.high);
+    if (!number) return append(std::move(loaded));
+    if (!is_truer(loaded, pages_.at(*number))) return;
+    change(*number, [&](Key& known) {
+        known.since = loaded.since;
+        known.digest = loaded.digest;
+        known.reply.swap(loaded.reply);
+    });
 }
 
 }  // namespace tandem::runtime

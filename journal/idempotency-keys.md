@@ -1,0 +1,44 @@
+# Idempotency keys lie on disk, and follow their processes
+
+## Problem
+
+In 0.6.1 a shard kept its keys in a hash table, at about 150 bytes each, and refused new ones at 128 MiB. That is a million keys a day for a shard, or 485 a second in 40 shards, and the status stayed healthy while they were refused.
+A split did not help, since both halves kept all keys. The aim was 50,000 a second for good, which is 4.3 billion keys at a time.
+
+## The decision
+
+| Question | Options | Verdict |
+|---|---|---|
+| Where do keys lie? | Sorted files with filters, as new records of a snapshot | Reasoned. It is a second store beside the table that commands and protocol 10 need, with its own ways through patches, cuts and restores. Few tests would reach it |
+| | Buckets by hash, among the cold processes | Reasoned. Every new key reads the disk, and keys would push processes out of memory |
+| | **Pages in the order of their numbers, in the spill** | Chosen. Keys come and expire in that order, and snapshots already had them so. Where a page lies is no part of the protocol, and the simulator's pages of 64 bytes put nearly every key of every story on disk |
+| How is one found? | A table in memory from hash to number | Reasoned, at 6 bytes a key |
+| | **Such tables by generations, on disk behind Bloom filters** | Chosen, at 2 bytes. A generation is never resized, and goes whole when its keys expire |
+| How large may a shard's keys grow? | Without bound, so that 40 shards stay 40 | Reasoned. A base passes through memory whole, and would be 5 GB |
+| | Split by keys, and let both halves keep all for a day | Reasoned. The total would grow to 2.6 times the keys in the first day |
+| | **Give an input's key its point, and split at 512 MiB** | Chosen. The point takes one byte unless the name has a group |
+| How does an erasure find a process's replies? | An index by process | Reasoned. It doubles the memory |
+| | **It is noted, and whoever reads a key applies it** | Chosen. The base that ends an erasure rewrites the pages, a piece at a time. A split is noted in the same way, so it reads no key |
+| What protects others from one process's keys? | A count for each process, as before | Reasoned. It takes memory for each name, and a key that has left could not be subtracted without reading it |
+| | **A shard is cut at the middle of a sample of its keys** | Chosen. Two splits then leave such a process alone in its shard |
+
+Pages are shared and copied on writing. So a snapshot or a cut holds a cheap copy of the list, and the watchers that saved a key before it changed or expired are gone. One of those would have saved millions of keys in one entry, when a late reply came during a base.
+
+The keys of commands and erasures, and those of protocol 10, have no point. They stay in both halves and are counted as before, so replays of protocol 10 are unchanged.
+
+## Figures
+
+Five boxes on one crowded machine began with one shard. Three C++ clients sent 16 million keyed inputs to 200,000 meters. Each figure is from one run.
+
+FIGURES
+
+## What is left
+
+- A full day was not run. Expiry is tested with a stepped clock, on 200,000 keys.
+- A load checks and scans its whole snapshot before its first piece, which takes longer with 512 MiB of keys than with the 64 MiB of processes at which a shard splits.
+- Nothing fetches a repeat's page ahead, so repeats of keys that have left the page cache wait for two reads each.
+- Each erasure makes the next base read all keys of its shard, and the shard's next patch has them all.
+
+## Wrong guesses
+
+- *That a whole page could be decoded for each repeat.* Repeats of old keys then ran at 21,000 a second. Only the one record is decoded now.
