@@ -7,7 +7,7 @@ from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
-from runs import Counts, Machine, Run, Series, Sighting, Span, add_up, ending, longest_ms, spread, under
+from runs import Counts, Machine, Run, Series, Sighting, Span, add_up, ending, flatten, longest_ms, spread, under
 from sampling import STEP, Json
 
 TAKE_OVER_MS = 80
@@ -172,6 +172,8 @@ class Report:
         def moves(span: Span) -> dict[str, object]:
             grown = add_up(box.work.growth(span) for box in self.run.all_boxes)
             return {'Loads': whole(under(grown, 'loads.')), 'New primaries': whole(under(grown, 'successions.')),
+                    'Handed over for room': whole(under(grown, 'relieved_of.')),
+                    'Of those, led there again at once': round(grown['came_back']),
                     'Take-downs that a box saw of itself': whole(under(grown, 'take_downs.'))}
 
         first = min(box.work.times[0] for box in self.run.boxes if box.work.times)
@@ -262,6 +264,19 @@ class Report:
             if awaited := [box for box in self.run.boxes if box.name in names]:
                 self.print_boxes('The boxes that the slowest acknowledgement awaited', awaited, span_of(slowest))
 
+    def print_room(self) -> None:
+        """For each box that kept primaries while it was slowed, the means of what it said of itself."""
+        rows: list[Sequence[object]] = [('Slowed', 'When', 'Stolen cores', 'Capacity, %', 'Primaries', 'Kept for')]
+        for box in self.run.boxes:
+            for name, span in (('Calm', self.calm), ('Up to the 90%', self.busy)):
+                seen = box.work.within(span)
+                mean = add_up(map(flatten, seen), 1 / max(len(seen), 1))
+                if kept := {reason: count for reason, count in under(mean, 'kept_for.').items() if count >= 0.1}:
+                    rows.append((box.name, name, mean['room.stolen_cores'], round(mean['room.capacity_percent']),
+                                 mean['copies.primary'], kept))
+        if len(rows) > 1:
+            print_table(rows)
+
     def print_slots(self) -> None:
         rows: list[Sequence[object]] = [('s', 'p50, ms', 'Longest', 'Million inputs/s', 'Primaries', 'Loading',
                                          'Idle cores', 'Stolen', 'Oldest items, ms')]
@@ -312,6 +327,7 @@ def print_run(files: list[Path], options: argparse.Namespace) -> None:
     report.print_use()
     if report.run.has_work:
         report.print_moves()
+        report.print_room()
         report.print_queues()
     report.print_slowest()
     report.print_last_boxes(len(report.run.boxes) if options.boxes else 3)

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "base/ids.hpp"
+#include "base/work.hpp"
 
 namespace tandem {
 
@@ -33,26 +33,37 @@ enum class Shortage : std::uint8_t { none, cores, links };
 struct LaneTime {
     std::uint32_t running_percent = 0;
     std::uint32_t waiting_percent = 0;  // It was ready to run, and had no core.
+
+    [[nodiscard]] std::uint32_t awake_percent() const { return std::min(running_percent + waiting_percent, 100U); }
 };
 
-// What a lane leads, and how much it should.
+// What a lane has to do, and how fast it does it. A shard's *load* is about the bytes that it logs in a second.
 struct Share {
-    std::uint32_t capacity_percent = 100;  // Of a sound lane's.
-    std::uint32_t primaries = 0;
-    std::uint64_t load = 0;  // About the bytes that they log in a second.
-    bool is_burdened =
-        false;  // It has lost capacity, or leads for a box that has. Any other lane keeps its own shards.
+    // On top of logging and following the shard, which counts as 1 (journal/work-follows-room.md).
+    static constexpr double cost_of_leading = 4;
+    // Longer than a storm, in which a short box logs least, and so would seem to have the least to do.
+    static constexpr Duration follows_traffic_in = std::chrono::seconds(10);
 
+    std::uint32_t capacity_percent = 100;  // Of a sound lane's speed.
+    std::uint32_t primaries = 0;
+    std::uint64_t led = 0;      // The load of those,
+    std::uint64_t logged = 0;   // and of all its copies.
+    std::uint64_t cost = 0;     // Picoseconds of its thread for each byte of work. Zero unless it is busy.
+    Duration overworked_for{};  // It has been full, and work has waited at most of its primaries.
+    bool is_slowed = false;
+    bool is_burdened = false;  // It is slowed, or leads for a box that is. Any other lane keeps its own shards.
+    bool is_pressed = false;   // Its own repairs give way.
+
+    // In proportion to the time that it needs for its work, if it also leads so much more.
     [[nodiscard]] double strain(double more_load = 0) const {
-        return (static_cast<double>(load) + more_load) / std::max(capacity_percent, 1U);
+        const double work = static_cast<double>(logged) + cost_of_leading * (static_cast<double>(led) + more_load);
+        return work / std::max(capacity_percent, 1U);
     }
 };
 
 // As one lane sees it, over the last few looks. A single stall or burst does not show in it.
 struct Room {
     static constexpr Duration long_delay = std::chrono::milliseconds(40);
-    static constexpr int ample = 50;   // More ease than this makes no difference.
-    static constexpr int enough = 16;  // For being given work, which others may be giving too.
 
     Cores cores;
     LaneTime lane;
@@ -62,8 +73,7 @@ struct Room {
 
     // Of the box's cores or of the lane's thread, whichever has less.
     [[nodiscard]] int spare_percent() const {
-        const std::uint32_t awake = std::min(lane.running_percent + lane.waiting_percent, 100U);
-        return static_cast<int>(std::min(cores.percent(cores.spare()), 100 - awake));
+        return static_cast<int>(std::min(cores.percent(cores.spare()), 100 - lane.awake_percent()));
     }
     [[nodiscard]] bool is_full() const { return spare_percent() < 12; }
     [[nodiscard]] bool is_late() const { return std::max(lane_delay, link_delay) >= long_delay; }
@@ -73,23 +83,33 @@ struct Room {
         return link_delay >= long_delay ? Shortage::links : Shortage::none;
     }
     [[nodiscard]] bool is_short() const { return shortage() != Shortage::none; }
-
-    // One figure by which to compare boxes, from -25 to `ample`. It is the spare percentage, less what delays work
-    // even beside a spare core. Moving work away gives a box no stolen core back, so that part cannot swing.
-    [[nodiscard]] int ease() const {
-        const auto taken = static_cast<int>(std::min(cores.theft_percent() + lane.waiting_percent, 100U));
-        const Duration delay = std::clamp(std::max(lane_delay, link_delay), long_delay / 2, 2 * long_delay);
-        const auto for_delay = static_cast<int>(80 * (delay - long_delay / 2) / long_delay);
-        return std::max(std::min(spare_percent(), ample) - taken / 2 - for_delay, -ample / 2);
+    // One figure for its lateness. A burst may fill a sound lane for a moment, and harm nobody.
+    [[nodiscard]] Duration delay() const {
+        return std::max({lane_delay, link_delay, std::min(share.overworked_for / 10, 3 * long_delay)});
     }
 };
 
-// The primaries that a lane has handed over for room, by cause.
+// Why a lane that is slowed goes on leading a shard. The names in the status are those of the enumerators.
+enum class Hindrance : std::uint8_t {
+    no_better_backup,      // Those that could lead would have about as much strain, or more.
+    no_ready_backup,       // Each is loading, behind, or a spare.
+    backups_out_of_touch,  // Those that are ready are missed, or far later than this lane's other links.
+    changing_term,
+    just_came,
+    own_work,  // It is most of what fills the lane, and would fill any other.
+    little_work,
+};
+BOOST_DESCRIBE_ENUM(Hindrance, no_better_backup, no_ready_backup, backups_out_of_touch, changing_term, just_came,
+                    own_work, little_work)
+
+// The primaries that a lane has handed over for room since its host's start, by cause.
 struct Moves {
     std::uint64_t for_cores = 0;
     std::uint64_t for_links = 0;
     std::uint64_t for_a_node = 0;   // The shard's inputs waited for it, though the box may have had idle cores.
     std::uint64_t to_even_out = 0;  // It led for boxes that were down or short.
+    std::uint64_t came_back = 0;    // So many of all those were led here again at once.
+    work::By<Hindrance> kept;       // Those that it leads now, if it is slowed.
 };
 
 }  // namespace tandem

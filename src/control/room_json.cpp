@@ -7,8 +7,9 @@
 namespace tandem {
 
 boost::json::object room_json(std::span<const Room> lanes) {
-    const Room room =
-        std::ranges::min(lanes, {}, [](const Room& lane) { return std::pair(!lane.is_short(), lane.ease()); });
+    const Room room = std::ranges::min(lanes, {}, [](const Room& lane) {
+        return std::tuple(!lane.is_short(), lane.share.capacity_percent, lane.spare_percent());
+    });
     const auto whole_cores = [](std::uint32_t hundredths) { return hundredths / 100.0; };
     boost::json::value short_of;
     if (room.is_short()) short_of = room.shortage() == Shortage::cores ? "cores" : "links";

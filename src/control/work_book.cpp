@@ -165,6 +165,12 @@ boost::json::object WorkBook::json(Instant now) const {
     }
     boost::json::object take_downs;
     for (const auto& [fault, count] : take_downs_) take_downs[word_for(fault)] = count;
+    std::uint64_t came_back = 0;
+    work::By<Hindrance> kept;
+    for (const Moves& lane : moves_) {
+        came_back += lane.came_back;
+        kept += lane.kept;
+    }
     return {{"uptime_ms", whole_ms(now - started_)},
             {"inputs", sum.counts.inputs},
             {"letters", sum.letters},
@@ -181,6 +187,8 @@ boost::json::object WorkBook::json(Instant now) const {
             {"successions", counts_json(sum.counts.successions)},
             {"room", room_json(rooms_)},
             {"relieved_of", moves_json(moves_)},
+            {"came_back", came_back},
+            {"kept_for", counts_json(kept)},
             {"take_downs", std::move(take_downs)},
             {"waits", waits_json(now)}};
 }

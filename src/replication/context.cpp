@@ -13,6 +13,14 @@ void send_to_all(LaneContext& from, const auto& frame) {
     }
 }
 
+// A box that loses its cores acknowledges late, however empty its links are. They must hold that much more, or each
+// shard would get only its unpaced bytes in a round trip, and the commits that need that box would fall behind.
+Duration kernel_delay(const Room* room) {
+    using std::chrono::milliseconds;
+    if (room == nullptr || !room->loses_cores()) return {};
+    return std::min<Duration>(milliseconds(60) + std::max(room->link_delay, room->lane_delay), milliseconds(300));
+}
+
 }  // namespace
 
 void LaneContext::announce(const peer::Leads& leads) {
@@ -39,8 +47,10 @@ void LaneContext::sweep_full_disks() {
 
 const LinkPace& LaneContext::look_at_link_to(BoxId box) {
     LinkPace& pace = link_paces[box];
-    if (pace.wants_a_look(now))
-        pace.look(ports.undelivered_bytes({box, self.lane}), tuning.heartbeat + 2 * peers.distance_to(box), now);
+    if (!pace.wants_a_look(now)) return pace;
+    const Duration of_kernels = std::max(kernel_delay(&rooms.own()), kernel_delay(rooms.of(box)));
+    const Duration horizon = tuning.heartbeat + 2 * peers.distance_to(box) + of_kernels;
+    pace.look(ports.undelivered_bytes({box, self.lane}), horizon, now);
     return pace;
 }
 

@@ -21,6 +21,7 @@
 #include "replication/channels/relays.hpp"
 #include "replication/channels/shared_packets.hpp"
 #include "replication/committed_time.hpp"
+#include "replication/election/heirs.hpp"
 #include "replication/election/relief.hpp"
 #include "replication/frames.hpp"
 #include "replication/link_pace.hpp"
@@ -114,7 +115,7 @@ struct LaneContext {
         if (peers.is_partner(to)) heartbeat->disk = own_disk.age_to_tell(to.box);
         put_counted(outbox, *heartbeat);
         if (peers.is_partner(to) && map->protocol >= since::reported_room && rooms.take_turn_to_tell(to.box))
-            put_counted(outbox, rooms.own());
+            put_counted(outbox, heirs.report_to(to.box));
         if (own_links.are_mostly_bad()) put_counted(outbox, peer::BadLinks{});
         if (tells_of_full_disk && peers.is_partner(to)) put_counted(outbox, peer::DiskIsFull{});
         if (peers.is_partner(to) && own_links.take_turn_to_pad(to.box))
@@ -185,6 +186,7 @@ struct LaneContext {
     Rooms rooms;
     Leeway leeway{tuning};
     Relief relief{*this};
+    Heirs heirs{*this};
     std::vector<LinkPace> link_paces;  // By box.
     std::vector<Instant> node_heard_at;
     std::vector<std::size_t> holding_primaries;  // By node: those at which inputs waited at the last sweep.
@@ -213,7 +215,7 @@ struct LaneContext {
     // Of entries that copies have read from the disk, or are reading.
     std::size_t unreplayed_bytes = 0;
     Instant pressed_until;
-    Instant spares_yield_since;                      // When spares last woke, or none was due to.
+    Instant spares_yield_since;                      // When no spare was last due to wake.
     Instant wake_for_snapshot_at;                    // Likewise no spare begins to execute for want of a checkpoint.
     std::map<ShardId, Instant> awaited_checkpoints;  // When each was asked for.
     LaneFigures figures;

@@ -356,13 +356,24 @@ struct PackedAppend {
     std::uint64_t plain_bytes = 0;
 };
 
-// Follows a heartbeat to each partner after each look, from `since::reported_room` on.
-using tandem::Room;
+// The backup that is to take over a shard, where that is not the usual one (election/heirs.hpp).
+struct Heir {
+    ShardId shard = 0;
+    BoxId box = 0;
+};
 
-using Any = std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer,
-                         Busy, Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding,
-                         AskAgeSeen, AgeSeen, Committed, Duty, AskForCheckpoint, Checkpoint, CheckpointTaken,
-                         SelfContained, Weaned, Credit, BeatReport, BadLinks, DiskIsFull, HurriedStatus, Packed, Room,
-                         LongBeatReport, FetchPatch, Handed, RateLevel, PackedAppend, CopiesAwaited, Inputs, Answers>;
+// Follows a heartbeat to each partner after each look, from `since::reported_room` on.
+struct RoomReport {
+    Room room;
+    std::uint64_t inherited = 0;  // The load that the sender would take over if the receiver's zone were lost.
+    std::vector<Heir> heirs;      // Of the sender's primaries.
+};
+
+using Any =
+    std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer, Busy,
+                 Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding, AskAgeSeen, AgeSeen,
+                 Committed, Duty, AskForCheckpoint, Checkpoint, CheckpointTaken, SelfContained, Weaned, Credit,
+                 BeatReport, BadLinks, DiskIsFull, HurriedStatus, Packed, RoomReport, LongBeatReport, FetchPatch,
+                 Handed, RateLevel, PackedAppend, CopiesAwaited, Inputs, Answers>;
 
 }  // namespace tandem::peer

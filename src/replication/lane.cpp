@@ -111,6 +111,7 @@ void Lane::sweep() {
         if (membership->primary) touch(membership->replica.shard());
     }
     lane_.relief.sweep(memberships_);
+    lane_.heirs.sweep(memberships_);
     pace_waking(lane_, memberships_);
     if (beat_ == Duration{}) ship_batches();
     lane_.store.read_at_leisure(!was_unsettled_ && std::ranges::none_of(memberships_, &Membership::awaits_its_disk));

@@ -103,7 +103,7 @@ void Lane::dispatch(Endpoint from, ByteView frames) {
         } else if constexpr (std::is_same_v<Frame, Heartbeat>) {
             if (const auto answer = lane_.peers.on(from, frame, lane_.now)) lane_.send(from, *answer);
             if (frame.disk.now != 0) old_disks_.check(lane_, from.box, frame.disk);
-        } else if constexpr (std::is_same_v<Frame, Room>) {
+        } else if constexpr (std::is_same_v<Frame, RoomReport>) {
             lane_.rooms.on_told(from.box, frame);
         } else if constexpr (std::is_same_v<Frame, BadLinks>) {
             lane_.own_links.on_bad_links_of(from.box);

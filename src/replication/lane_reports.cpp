@@ -9,6 +9,7 @@ namespace tandem {
 namespace {
 
 constexpr Duration report_interval{50'000};
+constexpr std::uint32_t capacity_for_clients = 70;
 
 work::Role role_of(const Membership& membership) {
     const Replica& replica = membership.replica;
@@ -41,7 +42,7 @@ std::optional<LaneReport> Lane::take_report() {
 Outlook Lane::outlook() const {
     const Room& room = lane_.rooms.own();
     Outlook outlook{.is_robbed = room.loses_cores() && room.is_late(),
-                    .has_room = !room.is_short() && room.ease() >= Room::enough};
+                    .has_room = !room.is_short() && room.share.capacity_percent >= capacity_for_clients};
     if (!lane_.map) return outlook;
     const std::vector<Box>& boxes = lane_.map->boxes;
     for (const BoxId box : box_ids(boxes.size())) {

@@ -257,13 +257,16 @@ Duration Membership::wait_before_claiming() const {
     const BoxId self = lane_.self.box;
     const std::optional<BoxId> successor = voter_.successor();
     if (successor == self) return {};
+    const std::optional<BoxId> heir = lane_.heirs.named_for(replica.shard());
     const auto rank = [&](BoxId box) { return rank_as_successor(lane_, replica.shard(), box); };
     auto turns = std::ranges::count_if(plan().members(), [&](const Member& member) {
-        return rank(member.box) < rank(self) && member.box != voter_.leader() && is_to_execute(member.box) &&
-               (member.complete || plan().complete_count() == 0) && !lane_.peers.misses(member.box, lane_.now);
+        return rank(member.box) < rank(self) && member.box != voter_.leader() &&
+               (is_to_execute(member.box) || member.box == heir) && (member.complete || plan().complete_count() == 0) &&
+               !lane_.peers.misses(member.box, lane_.now);
     });
     // One turn is no more than members differ by in noticing a death.
-    if (lane_.rooms.own().share.capacity_percent < 100) turns *= 2;
+    const Share& share = lane_.rooms.own().share;
+    turns *= 1 + (heir || share.is_burdened ? 1 : 0) + (share.is_slowed ? 2 : 0);
     const auto last_turns = static_cast<std::ptrdiff_t>(lane_.map->member_limit());
     if (successor) turns += last_turns;
     if (replica.readiness() != peer::Readiness::ready || replica.lags() || replica.difference() ||
@@ -301,7 +304,7 @@ void Membership::tend_primary() {
     if (successor && !new_epoch_) {
         TANDEM_RARE("a primary hands over");
         lane_.hand_home_at = lane_.now + hand_home_gap;
-        lane_.relief.note_gift_to(*successor);
+        lane_.relief.note_gift(replica.shard(), *successor);
         resign(successor);
     }
 }

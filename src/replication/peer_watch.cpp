@@ -136,11 +136,15 @@ void PeerWatch::take_echo(Peer& peer, Instant echo, Instant now) {
     }
 }
 
+bool PeerWatch::has_work(Instant now) const {
+    return now - worked_at_ < idle_after;
+}
+
 // Only a lane whose primaries have work must be missed quickly. Its partners answer at a middle pace, which soon shows
 // a cut in one direction, and which does not make their own partners hurry in turn.
 Duration PeerWatch::gap_to(const Peer& peer, Instant now) const {
     if (!peer.is_partner) return peer.is_relay ? relay_gap() : stranger_interval;
-    if (now - worked_at_ < idle_after) return beat_ == Duration{} ? tuning_.heartbeat : beat_;
+    if (has_work(now)) return beat_ == Duration{} ? tuning_.heartbeat : beat_;
     const Duration middle = tuning_.idle_heartbeat / 2;
     return std::max(beat_, peer.gap < middle ? middle : tuning_.idle_heartbeat);
 }

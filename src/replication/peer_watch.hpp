@@ -32,6 +32,7 @@ public:
 
     // One of this lane's primaries has logged an event, so its partners must notice its death quickly.
     void on_work(Instant now) { worked_at_ = now; }
+    [[nodiscard]] bool has_work(Instant now) const;
     // The lane sends each partner a packet in every beat of this length. Zero while it keeps no beat.
     void keep_beat(Duration beat) { beat_ = beat; }
     [[nodiscard]] Duration beat() const { return beat_; }

@@ -32,9 +32,14 @@ void Rooms::set_share(const Share& share) {
     if (std::exchange(own_.share, share).primaries != share.primaries) informed_.clear();
 }
 
-const Room* Rooms::of(BoxId partner) const {
+const peer::RoomReport* Rooms::told_by(BoxId partner) const {
     const auto told = told_.find(partner);
     return told == told_.end() ? nullptr : &told->second;
+}
+
+const Room* Rooms::of(BoxId partner) const {
+    const peer::RoomReport* const told = told_by(partner);
+    return told == nullptr ? nullptr : &told->room;
 }
 
 }  // namespace tandem

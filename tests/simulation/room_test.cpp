@@ -72,20 +72,7 @@ TEST(Room, ABoxThatLosesSomeOfItsCoresKeepsSomeOfItsPrimariesThoughTheTheftFlick
     EXPECT_LE(cluster.primaries_replaced(), 4);
 }
 
-TEST(Room, LittleMovesWhileEveryBoxIsEquallyShort) {
-    Story story(costly_sites(), loaded);
-    Cluster& cluster = story.cluster;
-    story.workload.start();
-    cluster.run_for(2s);
-    for (const BoxId box : box_ids(cluster.box_count())) cluster.machine(box).stolen_percent = 55;
-    cluster.run_for(2s);  // The first to notice still take the others for sound.
-    const std::uint64_t replaced = cluster.primaries_replaced();
-    cluster.run_for(4s);
-    EXPECT_TRUE(cluster.host(robbed)->lane(0).room().is_short());
-    EXPECT_LE(cluster.primaries_replaced() - replaced, 4);
-}
-
-TEST(KnownBugRoom, NothingMovesWhileEveryBoxIsEquallyShort) {
+TEST(Room, NothingMovesWhileEveryBoxIsEquallyShort) {
     Story story(costly_sites(), loaded);
     Cluster& cluster = story.cluster;
     story.workload.start();
@@ -96,7 +83,7 @@ TEST(KnownBugRoom, NothingMovesWhileEveryBoxIsEquallyShort) {
     EXPECT_EQ(cluster.primaries_replaced(), replaced);
 }
 
-TEST(KnownBugRoom, OnlyTheShardsOfABoxThatLosesCoresMoveAndEachOnceEitherWay) {
+TEST(Room, OnlyTheShardsOfABoxThatLosesCoresMoveAndEachOnceEitherWay) {
     Story story(costly_sites(), loaded);
     Cluster& cluster = story.cluster;
     story.workload.start();
@@ -109,6 +96,56 @@ TEST(KnownBugRoom, OnlyTheShardsOfABoxThatLosesCoresMoveAndEachOnceEitherWay) {
     EXPECT_LE(cluster.primaries_replaced(), 2 * share);
 }
 
+// Though every backup is short too.
+TEST(Room, PrimariesLeaveTheBoxThatIsWorstOffAndNoneIsHandedBack) {
+    Story story(costly_sites(), loaded);
+    Cluster& cluster = story.cluster;
+    story.workload.start();
+    for (const BoxId box : box_ids(cluster.box_count())) cluster.machine(box).stolen_percent = 45;
+    cluster.run_for(3s);
+    cluster.machine(robbed).stolen_percent = 70;
+    EXPECT_TRUE(cluster.run_until([&] { return led_by(cluster, robbed) == 0; }, 2s));
+    cluster.run_for(3s);
+    EXPECT_EQ(cluster.host(robbed)->lane(0).look_at_work().counts.successions[work::Succession::hand_over], 0);
+    EXPECT_EQ(cluster.host(robbed)->lane(0).moves().for_cores, 4);
+    EXPECT_EQ(cluster.host(robbed)->lane(0).moves().came_back, 0);
+}
+
+TEST(Room, ASpareWakesAndLeadsWhileEveryLiveCopyIsRobbedAndThenRests) {
+    Story story(costly_sites(), loaded);
+    Cluster& cluster = story.cluster;
+    const ShardId shard = cluster.shard_of(story.cell);
+    const std::array live{story.member(0), story.member(1), story.member(2)};
+    const auto spares = [&] {
+        std::uint64_t count = 0;
+        for (const BoxId box : box_ids(cluster.box_count()))
+            count += cluster.host(box)->lane(0).look_at_work().copies[work::Role::spare];
+        return count;
+    };
+    story.workload.start();
+    cluster.run_for(1s);
+    const std::uint64_t usual_spares = spares();
+    for (const BoxId box : live) cluster.machine(box).stolen_percent = 65;
+    EXPECT_TRUE(cluster.run_until([&] { return !cluster.map().executes(shard, *cluster.primary_of(story.cell)); }, 5s));
+    for (const BoxId box : live) cluster.machine(box).stolen_percent = 0;
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.at_rest() && spares() == usual_spares; }, 20s));
+}
+
+// The boxes that lead for a robbed one must inherit less of a lost site.
+TEST(Room, ASitesLossLeavesTheSoundBoxesAboutEqualWork) {
+    Story story(costly_sites(), loaded);
+    Cluster& cluster = story.cluster;
+    story.workload.start();
+    cluster.machine(robbed).stolen_percent = 65;
+    const ExpectRarePath rare_path("a primary names an heir");
+    cluster.run_for(4s);
+    for (const BoxId box : {0, 3, 6}) cluster.power_off(box);
+    cluster.run_for(200ms);
+    std::vector<double> strains;
+    for (const BoxId box : {1, 2, 5, 7, 8}) strains.push_back(cluster.host(box)->lane(0).room().share.strain());
+    EXPECT_LT(std::ranges::max(strains), 1.3 * std::ranges::min(strains));
+}
+
 TEST(Room, AShardThatFillsALaneByItselfStaysWhereItIs) {
     Options options = with_spares(0, with_boxes(3));
     options.shards = options.lanes = 1;
@@ -118,7 +155,7 @@ TEST(Room, AShardThatFillsALaneByItselfStaysWhereItIs) {
     const BoxId primary = story.member(0);
     story.workload.start();
     cluster.run_for(5s);
-    EXPECT_TRUE(cluster.host(primary)->lane(0).room().is_short());
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.host(primary)->lane(0).room().is_short(); }, 2s));
     EXPECT_EQ(cluster.primaries_replaced(), 0);
 }
 

@@ -276,6 +276,7 @@ constexpr auto work_families = std::to_array<Family>({
     {"loads", "cause", {"work_loads_total", "", "Times that a copy's state was loaded into a node."}},
     {"successions", "how", {"work_successions_total", "", "Times that the box became a shard's primary."}},
     {"relieved_of", "cause", {"work_relieved_total", "", "Primaries that the box handed over for lack of room."}},
+    {"kept_for", "reason", {"work_kept_primaries", "", "Primaries that the box keeps although it is slowed."}},
     {"take_downs", "fault", {"work_take_downs_total", "", "Times that the box was taken down while it ran."}},
     {"waits", "queue", {"work_oldest_wait_seconds", "/oldest_ms", "The age of the oldest item in such a queue."}},
 });

@@ -1,9 +1,8 @@
 // Moves a lane's primaries to where there is room (journal/work-follows-room.md). Nothing here affects an answer.
 //
-// Lanes *share* their primaries' traffic by their capacities, which fall as other tenants take cores. That looks only
-// at what moves cannot change, and at what they change at once, so it settles, and it is ready for a storm that has yet
-// to come. A lane that is short all the same *sheds*, and lowers its capacity by as much, so that nothing comes back
-// soon.
+// There is one rule: a shard goes to a backup whose lane would have clearly less strain with it than this one has, as
+// soon as that gain has lasted long enough to pay for the move. It only compares, so however badly off the backups are,
+// a lane that is worse off is relieved. Apart from that, a shard leaves a single node that is late.
 #pragma once
 
 #include <boost/container/flat_map.hpp>
@@ -12,31 +11,12 @@
 
 #include "cluster/room.hpp"
 #include "replication/election/capacity.hpp"
+#include "replication/election/spell.hpp"
 
 namespace tandem {
 
 struct LaneContext;
 class Membership;
-
-// For how long something has been seen again and again.
-class Spell {
-public:
-    void note(bool is_seen, Instant now) {
-        if (!is_seen) return;
-        if (now > until_) since_ = now;
-        until_ = now + longest_gap;
-    }
-    [[nodiscard]] Duration length(Instant now) const {
-        return now > until_ ? Duration{} : until_ - longest_gap - since_;
-    }
-    [[nodiscard]] bool lasts(Instant now) const { return now <= until_; }
-
-private:
-    static constexpr Duration longest_gap = std::chrono::milliseconds(300);  // A backup reports more often.
-
-    Instant since_;
-    Instant until_ = Instant::min();
-};
 
 class Relief {
 public:
@@ -46,19 +26,25 @@ public:
 
     // If not, that node is handed no shard that could stay where it is.
     [[nodiscard]] bool has_room_on(NodeId node) const;
+    // That box is slowed, and more than this one. Its nodes may keep up only because they lead nothing.
+    [[nodiscard]] bool is_slower(BoxId box) const;
     // Whether the shard's home could keep it, if this lane handed it back.
     [[nodiscard]] bool fits_at_home(ShardId shard) const;
-    // That box has been handed a shard, which its room does not show yet.
-    void note_gift_to(BoxId box);
-    // Since the host's start.
+    // That box has been handed the shard, which its room does not show yet.
+    void note_gift(ShardId shard, BoxId box);
+    // About the bytes that the shard logs in a second.
+    [[nodiscard]] double load_of(ShardId shard) const;
     [[nodiscard]] const Moves& moves() const { return moves_; }
 
 private:
     struct Copy {
         std::uint64_t logged_bytes = 0;
+        Duration watched_for{};
         double bytes_per_second = 0;
         Instant leads_since = Instant::max();
-        Spell starves;  // Work waits for its node.
+        Instant handed_over_at = Instant::min();
+        double forgone_gain = 0;  // By staying here: the gain of a move, times the seconds for which it has lasted.
+        Spell starves;            // Work waits for its node.
 
         // An idle shard is some work too.
         [[nodiscard]] double load() const { return bytes_per_second + 1000; }
@@ -67,43 +53,39 @@ private:
         Spell is_late;
         Instant rests_until = Instant::min();
     };
-    struct Partner {
-        // It falls at once and rises slowly, or every lane would choose the box that has a quiet moment.
-        double ease = Room::ample;
-        Instant given_at = Instant::min();  // A shard, which its room may not show yet.
-        Instant short_at = Instant::min();
-        Instant links_full_at = Instant::min();
+    struct Gifts {
+        double load = 0;
+        Instant show_at = Instant::min();
     };
     struct Move {
         Membership* membership = nullptr;
         BoxId to = 0;
-        std::uint64_t Moves::*cause = nullptr;
-        bool sheds = false;
         double strain = 0;  // There, with the shard.
+        bool is_for_a_node = false;
     };
 
-    void look_at_partners(Duration passed);
-    void look_at_copies(std::span<Membership* const> memberships, Duration passed);
+    // Returns the work that they have done meanwhile.
+    double look_at_copies(std::span<Membership* const> memberships, Duration passed);
     void publish_share(std::span<Membership* const> memberships);
     [[nodiscard]] bool is_impaired(BoxId box) const;
-    [[nodiscard]] bool is_harmed(const Copy& copy) const;
-    [[nodiscard]] bool may_shed_to(BoxId box, const Copy& copy) const;
-    [[nodiscard]] bool may_share_with(BoxId box, const Copy& copy) const;
-    std::optional<Move> move_for(Membership& membership);
-    bool move_one(std::span<Membership* const> memberships);
+    [[nodiscard]] double strain_with(const Copy& copy, BoxId box) const;
+    template <class Suits>
+    [[nodiscard]] std::optional<Move> best_move(Membership& membership, const Suits& suits) const;
+    [[nodiscard]] std::optional<Hindrance> hindrance_to(const Membership& membership, const Copy& copy) const;
+    std::optional<Move> move_for_strain(Membership& membership, Duration passed);
+    std::optional<Move> move_for_a_node(Membership& membership);
+    std::optional<Move> next_move(std::span<Membership* const> memberships, Duration passed);
+    void make(const Move& move);
 
     LaneContext& lane_;
     boost::container::flat_map<ShardId, Copy> copies_;
     boost::container::flat_map<NodeId, Node> nodes_;
-    boost::container::flat_map<BoxId, Partner> partners_;
+    boost::container::flat_map<BoxId, Gifts> gifts_;
     Capacity capacity_;
-    double all_traffic_ = 0;   // In which a primary's counts for more.
-    double usual_strain_ = 0;  // If this lane and its partners shared alike.
-    bool are_many_links_full_ = false;
     Spell late_lane_;
-    Instant short_since_ = Instant::max();
+    Spell overworked_lane_;
+    Instant busy_until_ = Instant::min();
     Instant swept_at_;
-    Instant moved_at_ = Instant::min();
     Instant move_at_ = Instant::min();
     Moves moves_;
 };

@@ -14,34 +14,6 @@ std::pair<bool, std::uint64_t> usual_rank(const Map& map, ShardId shard, BoxId b
     return {box != map.shards[shard].home, map.members_per_shard() >= five_members ? place : mix(shard, box)};
 }
 
-// Members cannot confer, and many shards may need a primary at once. So each member reckons that a box is about to get
-// half as much again in the usual order, and that this shard has some place among those. The first in that order keeps
-// as many as leave it no worse off than the next. Zero for all, unless one of them is burdened or late.
-double strain_as_successor(const LaneContext& lane, ShardId shard, BoxId box) {
-    const Map& map = *lane.map;
-    if (map.protocol < since::reported_room) return 0;
-    const auto room_of = [&](BoxId id) { return id == lane.self.box ? &lane.rooms.own() : lane.rooms.of(id); };
-    std::vector<BoxId> candidates;
-    std::uint64_t most_load = 1;
-    double one_shard = 0;
-    bool is_calm = true;
-    for (const Member& member : map.shards[shard].members()) {
-        const Room* const room = room_of(member.box);
-        if (room == nullptr || !map.executes(shard, member.box) || member.box == lane.routes[shard].box) continue;
-        candidates.push_back(member.box);
-        most_load = std::max(most_load, room->share.load);
-        one_shard = std::max(one_shard, static_cast<double>(room->share.load) / std::max(room->share.primaries, 1U));
-        is_calm = is_calm && !room->share.is_burdened && !room->is_late();
-    }
-    if (is_calm) return 0;
-    const auto is_unfit = [](const Room& room) { return room.is_late() || (room.is_full() && room.loses_cores()); };
-    if (std::ranges::count(candidates, box) == 0 || is_unfit(*room_of(box))) return std::numeric_limits<double>::max();
-    const BoxId first = std::ranges::min(candidates, {}, [&](BoxId id) { return usual_rank(map, shard, id); });
-    const double place = static_cast<double>(mix(shard, first) % 100 + 1) / 101;
-    const double inflow = static_cast<double>(most_load) / 2;
-    return room_of(box)->share.strain(one_shard + inflow * (box == first ? place : 2 - place));
-}
-
 template <class Suits>
 std::optional<BoxId> best_of(const LaneContext& lane, const Replica& replica, const Replicator& replicator,
                              Suits&& suits) {
@@ -68,7 +40,16 @@ bool can_lead(const LaneContext& lane, const Replica& replica, const Follower& f
 }
 
 Rank rank_as_successor(const LaneContext& lane, ShardId shard, BoxId box) {
-    return {strain_as_successor(lane, shard, box), usual_rank(*lane.map, shard, box)};
+    return {box != lane.heirs.named_for(shard), usual_rank(*lane.map, shard, box)};
+}
+
+std::optional<BoxId> usual_heir(const Map& map, ShardId shard, BoxId primary) {
+    std::optional<BoxId> heir;
+    for (const Member& member : map.shards[shard].members()) {
+        if (member.box == primary || !map.executes(shard, member.box)) continue;
+        if (!heir || usual_rank(map, shard, member.box) < usual_rank(map, shard, *heir)) heir = member.box;
+    }
+    return heir;
 }
 
 std::optional<BoxId> best_successor(const LaneContext& lane, const Replica& replica, const Replicator& replicator) {
@@ -93,7 +74,7 @@ std::optional<BoxId> due_successor(const LaneContext& lane, const Replica& repli
     }
     if (replica.is_node_silent() && lane.rooms.own().shortage() != Shortage::cores) {
         return best_of(lane, replica, replicator, [&](const Follower& follower) {
-            return follower.executed > replica.executed() &&
+            return follower.executed > replica.executed() && !lane.relief.is_slower(follower.box) &&
                    (lane.now - follower.steady_since >= settle || replica.lag() > lane.tuning.lag_that_slows);
         });
     }

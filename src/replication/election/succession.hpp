@@ -7,10 +7,12 @@ namespace tandem {
 
 bool can_lead(const LaneContext& lane, const Replica& replica, const Replicator::Follower& follower);
 
-// Of equally fit members, the lowest leads next. As a rule the home box comes first, and the others in an order that
-// spreads a dead box's shards. Boxes that have little room get fewer of them.
-using Rank = std::pair<double, std::pair<bool, std::uint64_t>>;
+// Of equally fit members, the lowest leads next: the heir if the primary has named one (heirs.hpp), then the home box,
+// and then the others in an order that spreads a dead box's shards.
+using Rank = std::pair<bool, std::pair<bool, std::uint64_t>>;
 Rank rank_as_successor(const LaneContext& lane, ShardId shard, BoxId box);
+// The first of the executing members in that order, if none is named.
+std::optional<BoxId> usual_heir(const Map& map, ShardId shard, BoxId primary);
 
 // The backup that is fittest to lead, if any is.
 std::optional<BoxId> best_successor(const LaneContext& lane, const Replica& replica, const Replicator& replicator);

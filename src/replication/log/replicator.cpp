@@ -249,6 +249,7 @@ void Replicator::on(BoxId from, const peer::Status& status, bool is_hurried) {
     Follower* follower = heed(from, status.term, status.held, status.unbroken);
     if (follower == nullptr) return;
     follower->readiness = status.readiness;
+    follower->lacks_room = status.lacks_room;
     if (status.lacks_room) follower->steady_since = lane_.now;
     follower->knows_committed = status.committed;
     follower->executed = status.executed;

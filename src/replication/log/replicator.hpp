@@ -41,6 +41,7 @@ public:
         LogIndex knows_committed{};
         LogIndex executed{};
         bool is_hurried = false;
+        bool lacks_room = false;
         std::optional<Step> fault;
         bool differs = false;
         Difference difference;  // The latest, even if it is over.

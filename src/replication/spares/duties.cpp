@@ -52,10 +52,11 @@ void Duties::sweep() {
     const bool lets_rest = had_a_backup_at_ == lane_.now && may_let_spares_rest();
     for (const Follower& follower : replicator_.followers()) {
         if (!is_in_touch(follower) || follower.readiness == peer::Readiness::opening) continue;
-        if (follower.only_logs() && follower.unbroken && std::exchange(calls_one_up, false)) {
+        const bool is_called = follower.box == lane_.heirs.called_for(replica_.shard());
+        if (follower.only_logs() && follower.unbroken && (std::exchange(calls_one_up, false) || is_called)) {
             TANDEM_RARE("a primary calls up a spare");
             tell(follower, true);
-        } else if (follower.only_logs() ? is_newly_overdue : lets_rest && !is_named(follower)) {
+        } else if (follower.only_logs() ? is_newly_overdue : lets_rest && !is_named(follower) && !is_called) {
             tell(follower, false);
         }
     }

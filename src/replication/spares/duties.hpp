@@ -1,6 +1,7 @@
 // The primary's care of its shard's spares, for one term. The map says which members are to execute. The primary calls
-// up a spare sooner if it has no backup left, and lets one rest only when those whom the map names have kept up for a
-// while. It also orders the checkpoints from which spares get their snapshots (checkpoints.hpp).
+// up a spare sooner if it has no backup left or none with room (election/heirs.hpp), and lets one rest only when those
+// whom the map names have kept up for a while. It also orders the checkpoints from which spares get their snapshots
+// (checkpoints.hpp).
 #pragma once
 
 #include "replication/log/replicator.hpp"
