@@ -39,11 +39,16 @@ std::int64_t bytes_in_use() {
     return static_cast<std::int64_t>(heap.uordblks + heap.hblkhd);
 }
 
-// The allocator's own words touch the huge page at each end of a block, so this asks in between.
-bool has_been_touched(std::uintptr_t block) {
+bool has_been_touched(std::uintptr_t page) {
     unsigned char resident = 0;
-    const std::uintptr_t middle = whole_pages(block + HeapReserve::block_bytes / 2);
-    return ::mincore(std::bit_cast<void*>(middle), page_bytes, &resident) == 0 && (resident & 1U) != 0;
+    return ::mincore(std::bit_cast<void*>(page), page_bytes, &resident) != 0 || (resident & 1U) != 0;
+}
+
+// It changes no byte, so it does no harm if the memory is in use meanwhile, or has gone.
+void touch(std::uintptr_t from, std::uintptr_t to) {
+    constexpr std::size_t at_once = std::size_t{256} << 10U;  // Whoever maps memory waits for the running call.
+    for (; from < to; from += at_once)
+        ::madvise(std::bit_cast<void*>(from), std::min(at_once, to - from), MADV_POPULATE_WRITE);
 }
 
 }  // namespace
@@ -72,19 +77,16 @@ void HeapReserve::set_size(std::size_t bytes) {
 }
 
 void HeapReserve::top_up(std::size_t bytes) {
-    // The allocator will hand out this same memory when the heap next grows. Populating changes no byte, so it does no
-    // harm if that happens meanwhile.
+    // These blocks show what the allocator will hand out next. Taking one writes to its end, so look beyond that first.
+    constexpr std::size_t block_bytes = std::size_t{2} << 20U;
+    constexpr std::uintptr_t heap_bytes = std::uintptr_t{64} << 20U;  // A thread's heaps lie at multiples of this.
     std::vector<std::unique_ptr<char[]>> blocks(bytes / block_bytes);
     for (auto& block : blocks) {
         block = std::make_unique_for_overwrite<char[]>(block_bytes);
-        const auto start = std::bit_cast<std::uintptr_t>(block.get());
-        if (has_been_touched(start)) continue;
-        return toucher_.post([start] {
-            // Whoever maps or unmaps memory waits for the running call.
-            constexpr std::size_t at_once = std::size_t{256} << 10U;
-            for (std::uintptr_t at = start - start % page_bytes; at < start + block_bytes - page_bytes; at += at_once)
-                ::madvise(std::bit_cast<void*>(at), at_once, MADV_POPULATE_WRITE);
-        });
+        const std::uintptr_t start = whole_pages(std::bit_cast<std::uintptr_t>(block.get()));
+        const std::uintptr_t end_of_heap = start - start % heap_bytes + heap_bytes;
+        if (has_been_touched(std::min(start + 2 * block_bytes, end_of_heap - page_bytes))) continue;
+        return toucher_.post([start, end_of_heap] { touch(start, std::min(start + block_bytes + step, end_of_heap)); });
     }
 }
 

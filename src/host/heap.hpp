@@ -13,8 +13,8 @@ namespace tandem {
 void restart_with_huge_pages(char** argv);
 
 // Keeps some touched memory free in a thread's heap. A failover or a storm makes queues grow just when they must be
-// quick, and a virtual machine takes about 3 ms for each megabyte that it touches for the first time. The reserve is
-// filled slowly, since filling it in the storm that has drained it would double the harm (journal/fresh-memory.md).
+// quick, and a virtual machine takes about 3 ms for each megabyte that it touches for the first time. Another thread
+// does that touching, just ahead of where the heap has got to (journal/fresh-memory.md).
 class HeapReserve {
 public:
     // Each holds a few seconds of the lane's traffic, and both together a small part of the lane's memory budget. A
@@ -27,12 +27,12 @@ public:
 
     // Of the lane's and its gateway's together. So much is not worth a trim.
     void set_size(std::size_t bytes);
-    // Once a second, on the thread whose heap it is. Another thread then touches at most one more block.
+    // On the thread whose heap it is. If less than that is free and touched, about a `step` more soon will be.
     void top_up(std::size_t bytes);
     // After a load: gives the system back what all threads have freed, and the reserve with it.
     void release_all();
 
-    static constexpr std::size_t block_bytes = std::size_t{8} << 20U;
+    static constexpr std::size_t step = std::size_t{12} << 20U;
 
 private:
     std::size_t size_ = 0;

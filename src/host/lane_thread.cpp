@@ -353,11 +353,15 @@ void LaneThread::tend_memory() {
         if (std::exchange(has_loaded_, false)) heap_reserve_.release_all();
     }
     if (now_ < top_up_at_) return;
-    top_up_at_ = now_ + 1s;
-    const std::uint64_t sent_now = log_links_.counters().bytes_sent;
-    const std::uint64_t sent = sent_now - std::exchange(sent_at_top_up_, sent_now);
-    const HeapReserve::Sizes sizes = HeapReserve::sizes_for(sent, memory_budget_);
-    heap_reserve_.set_size(sizes.lane + sizes.gateway);
+    top_up_at_ = now_ + 100ms;
+    // To fill the whole reserve at this pace, in the storm that has drained it, would double the harm.
+    HeapReserve::Sizes sizes{HeapReserve::step, std::min(HeapReserve::step, reserve_sizes_.gateway)};
+    if (now_ >= fill_reserve_at_) {
+        fill_reserve_at_ = now_ + 1s;
+        const std::uint64_t sent = log_links_.counters().bytes_sent;
+        sizes = reserve_sizes_ = HeapReserve::sizes_for(sent - std::exchange(sent_at_top_up_, sent), memory_budget_);
+        heap_reserve_.set_size(sizes.lane + sizes.gateway);
+    }
     if (!pace_.is_busy()) return;
     heap_reserve_.top_up(sizes.lane);
     if (sizes.gateway != 0) gateway_.post([this, sizes] { heap_reserve_.top_up(sizes.gateway); });

@@ -144,6 +144,8 @@ private:
     Instant figures_at_;
     ErasureNumber purged_in_figures_ = 0;
     Instant top_up_at_;
+    Instant fill_reserve_at_;
+    HeapReserve::Sizes reserve_sizes_;
     std::uint64_t sent_at_top_up_ = 0;
     Instant release_memory_at_ = Instant::max();
     bool has_loaded_ = false;  // Since then.

@@ -198,7 +198,11 @@ void Replica::catch_up() {
 void Replica::trim(LogIndex unwanted_through) {
     if (state_ == State::reading && !awaits_turn_to_read()) return;
     const Tuning& tuning = lane_.tuning;
-    const std::size_t most = kept_after_ == LogIndex{} ? tuning.kept_bytes : tuning.most_kept_bytes();
+    std::size_t most = kept_after_ == LogIndex{} ? tuning.kept_bytes : tuning.most_kept_bytes();
+    // A member that returns is served by the primary, which a spare will hardly be (journal/fresh-memory.md).
+    if (state_ == State::logging && lane_.map && shard_ < lane_.map->shards.size() &&
+        !lane_.plan_of(shard_).former.empty())
+        most = tuning.kept_bytes / 16;
     const LogIndex for_members = std::max({kept_after_, log_.first_within(most), unwanted_through});
     const LogIndex bound = log_.first_within(tuning.kept_bytes + tuning.tail_that_stops);
     LogIndex for_node = state_ == State::live && bound <= due_ ? supplied() : bound;

@@ -55,6 +55,7 @@ bool run_letters_and_requests(Turn& turn, wire::Reader& events) {
     const std::size_t unread = events.rest().size();
     const std::span<Item> items = worklist.read_stretch(events, shard);
     if (!items.empty()) worklist.begin_fetching(shard, unread);
+    shard.outbox.expect_letters(std::min(2 * (unread - events.rest().size()), 64 * limits::kib));
     InputsOfEntry inputs;
     for (std::size_t nth = 0; nth < items.size(); ++nth) {
         if (nth % Worklist::batch == 0) shard.residency.settle_stirred();

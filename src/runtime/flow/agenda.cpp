@@ -14,11 +14,12 @@ namespace {
 
 constexpr std::size_t fetched_at_once = 32;
 
-void fetch_next_processes(const ProcessTable& processes, wire::Reader names) {
+void fetch_next_processes(ShardState& shard, wire::Reader names) {
+    shard.residency.settle_stirred();
     std::array<std::uint64_t, fetched_at_once> hashes{};
     std::size_t count = 0;
     while (count < hashes.size() && !names.done()) hashes[count++] = hash64(names.get<line::PlaceInTick>().process);
-    processes.prefetch_all(std::span(hashes).first(count));
+    shard.processes.prefetch_all(std::span(hashes).first(count));
 }
 
 // They are all chosen first, so that a timer which sets another cannot keep the Tick going.
@@ -39,7 +40,7 @@ void run_due_timers(Turn& turn, std::optional<TimerKey> last) {
     bool has_ended = false;
     std::size_t nth = 0;
     for (wire::Reader reader(names.view()); !reader.done(); ++nth) {
-        if (nth % fetched_at_once == 0) fetch_next_processes(turn.shard.processes, reader);
+        if (nth % fetched_at_once == 0) fetch_next_processes(turn.shard, reader);
         const auto next = reader.get<line::PlaceInTick>();
         has_ended = has_ended || part.ends_before([&] { return next; });
         if (!has_ended) {

@@ -27,6 +27,8 @@ public:
     [[gnu::always_inline]] void add(const Letter& letter) {
         put_letter(loose_, letter);
     }
+    // Before handlers run, since all that is allocated for them is zeroed, and so touched at once.
+    void expect_letters(std::size_t bytes) { loose_.reserve(bytes); }
     // One of these two ends every entry. The first is for a packing with no stamp, and appends the entry's
     // output::Send frames to `sends` unless that is null. The second returns them, valid until the next change.
     void close_entry(const Packing& packing, Buffer* sends);

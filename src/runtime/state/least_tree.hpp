@@ -22,7 +22,7 @@ public:
     void prefetch(std::size_t place) const {
         if (place >= places()) return;
         prefetch_lines<3>(&levels_[0][place / fan * fan]);
-        if (levels_.size() > 1) prefetch_lines<1>(&levels_[1][place / fan]);
+        if (levels_.size() > 1) prefetch_lines<3>(&levels_[1][place / fan / fan * fan]);
     }
     [[nodiscard]] std::size_t bytes() const { return sizeof(std::uint64_t) * (places() + places() / (fan - 1)); }
     void set(std::size_t place, std::uint64_t number);
