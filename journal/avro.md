@@ -31,6 +31,17 @@ It has two gaps. It forgets logical types, so `Shapes` reads the schema's JSON b
 Each type's schema is made from the module's description. Enumerators are strings, since a field may hold a number that has no name, and Avro's enums make every added name an incompatible change.
 A record in the consumer can be older than a deploy. A field that it lacks gets its default. One that the module has lost stops the bridge, until the operator says to drop it: the bridge cannot tell that from a box that has yet to hear of the deploy which added it.
 
+## Its rate
+
+`kafka_benchmark 1000000 2 json` and `... avro` ran in turn, three times each, with Apache's broker and five local boxes. Other work kept the machine's 32 cores at a load of 50 to 77, so the rates say little, and the bridges' processor time is the figure to compare.
+
+| Bridge | JSON: thousand a second | Avro: thousand a second | JSON: µs of a processor each | Avro: µs each |
+|---|---|---|---|---|
+| In | 511; 294; 301 | 882; 338; 362 | 1.53; 1.17; 1.47 | 1.71; 1.95; 2.02 |
+| Out, in two parts | 623; 129; 186 | 403; 131; 73 | 3.46; 3.59; 3.39 | 3.86; 3.99; 5.13 |
+
+By the medians, Avro costs the bridge a third more on the way in, and a seventh more on the way out. The records had one field going in and two coming out. Wide records were not timed, and each of their fields is converted.
+
 ## Not done
 
-The registry was a mock, since Maven Central has neither Confluent's nor Apicurio's program at the versions that we tried. Schemas that refer to other subjects are refused, and output keys are plain text. The bridges were not timed with Avro.
+The registry was a mock, since Maven Central has neither Confluent's nor Apicurio's program at the versions that we tried. Schemas that refer to other subjects are refused, and output keys are plain text.

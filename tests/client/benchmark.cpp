@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ctime>
 #include <tandem/client.hpp>
 
 namespace {
@@ -32,6 +33,7 @@ void report_wait(std::string_view what, std::size_t count, const std::function<v
 
 void report_rate(tandem::Client& client, std::string_view what, int count, const std::function<void(int)>& send) {
     constexpr int burst = 2000;
+    const std::clock_t used_before = std::clock();
     const double seconds = timed([&] {
         for (int place = 0; place < count; ++place) {
             send(place);
@@ -39,7 +41,9 @@ void report_rate(tandem::Client& client, std::string_view what, int count, const
         }
         client.flush();
     });
-    fmt::print("{}: {:.0f} a second\n", what, count / seconds);
+    const double used = static_cast<double>(std::clock() - used_before) / CLOCKS_PER_SEC;
+    fmt::print("{}: {:.0f} a second, and {:.2f} us of a processor for each\n", what, count / seconds,
+               1e6 * used / count);
 }
 
 }  // namespace

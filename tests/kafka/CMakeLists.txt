@@ -31,6 +31,6 @@ add_dependencies(kafka_test substations substations_with_notes)
 add_dependencies(kafka_test product later_plant shops shops_with_tips doors doors_with_callers)
 
 add_executable(kafka_benchmark EXCLUDE_FROM_ALL benchmark.cpp)
-target_link_libraries(kafka_benchmark PRIVATE tandem_test_cluster tandem_test_kafka)
+target_link_libraries(kafka_benchmark PRIVATE tandem_http_service tandem_test_cluster tandem_test_kafka)
 tandem_give_strings(kafka_benchmark PLANT="$<TARGET_FILE:plant>")
 add_dependencies(kafka_benchmark plant)

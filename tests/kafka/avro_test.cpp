@@ -3,10 +3,9 @@
 
 #include <boost/algorithm/hex.hpp>
 #include <boost/json.hpp>
-#include <mutex>
 
+#include "kafka/mock_registry.hpp"
 #include "kafka/plant_rig.hpp"
-#include "services/http_service.hpp"
 #include "tools/kafka/avro/registry.hpp"
 
 namespace tandem::support {
@@ -15,45 +14,6 @@ namespace {
 namespace json = boost::json;
 using testing::ElementsAre;
 using testing::HasSubstr;
-
-class MockRegistry {
-public:
-    std::uint32_t add(const std::string& subject, const std::string& schema) {
-        const std::lock_guard lock(mutex_);
-        schemas_.emplace_back(subject, schema);
-        return static_cast<std::uint32_t>(schemas_.size());
-    }
-    // Its subject and its text.
-    std::pair<std::string, std::string> at(std::uint32_t id) {
-        const std::lock_guard lock(mutex_);
-        return id - 1 < schemas_.size() ? schemas_[id - 1] : std::pair<std::string, std::string>();
-    }
-    [[nodiscard]] const std::string& url() const { return service_.url(); }
-
-    std::atomic<int> failures_to_come = 0;
-
-private:
-    ServiceResponse answer(const ServiceRequest& request) {
-        constexpr std::string_view by_id = "/schemas/ids/";
-        constexpr std::string_view subjects = "/subjects/";
-        if (request.authorization != "Basic bWU6c2VjcmV0") return {401, R"({"error_code":401})"};
-        if (failures_to_come-- > 0) return {503};
-        const std::string& target = request.target;
-        if (target.starts_with(by_id)) {
-            const std::string schema = at(static_cast<std::uint32_t>(std::stoul(target.substr(by_id.size())))).second;
-            if (schema.empty()) return {404, R"({"error_code":40403})"};
-            return {200, json::serialize(json::object{{"schema", schema}})};
-        }
-        if (!target.ends_with("/versions")) return {404, R"({"error_code":40401})"};
-        const std::string subject = target.substr(subjects.size(), target.rfind('/') - subjects.size());
-        const std::string schema(json::parse(request.body).at("schema").as_string());
-        return {200, fmt::format(R"({{"id":{}}})", add(subject, schema))};
-    }
-
-    std::mutex mutex_;
-    std::vector<std::pair<std::string, std::string>> schemas_;
-    HttpService service_{[this](const ServiceRequest& request) { return answer(request); }};
-};
 
 std::vector<std::string> run_java(const std::vector<std::array<std::string, 3>>& jobs) {
     std::string input;

@@ -49,7 +49,14 @@ final class Benchmark {
     }
 
     private static void reportRate(String what, int count, Runnable job) {
-        System.out.printf("%s: %,.0f a second%n", what, count / timed(job));
+        long usedBefore = processorNanoseconds();
+        double seconds = timed(job);
+        System.out.printf("%s: %,.0f a second, and %.2f us of a processor for each%n", what, count / seconds,
+                (processorNanoseconds() - usedBefore) / 1000.0 / count);
+    }
+
+    private static long processorNanoseconds() {
+        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
     }
 
     private static void reportWait(String what, int count, Runnable job) {
