@@ -57,17 +57,19 @@ void Lane::begin_turn(Instant now, ClockReading clock) {
         lane_.peers.excuse(late, now);
         lane_.rooms.on_late_turn(late - lane_.peers.longest_rest());
         if (late > 4 * lane_.tuning.sweep_interval) lane_.awake_since = now;
-        if (late > lane_.peers.longest_rest() + lane_.tuning.heartbeat) doubt_leads();
+        if (late > lane_.peers.longest_rest() + lane_.tuning.heartbeat) doubt_leads(now);
     }
     lane_.now = now;
     lane_.wall = clock.time;
     if (clock.stepped != clock_stepped_) note_clock_step(clock.stepped - std::exchange(clock_stepped_, clock.stepped));
 }
 
-// Its partners may have missed it, and their refusals may still be on the way.
-void Lane::doubt_leads() {
+// Its partners may have missed it. If one has taken over, word of that is waiting in the links or comes within moments.
+// A commit would prove more, but in a storm it can take a second, for which the nodes would stand idle.
+void Lane::doubt_leads(Instant now) {
+    const Instant lapses_at = now + 2 * lane_.peers.longest_rest();
     for (Membership* membership : memberships_) {
-        if (membership->primary) membership->replica.doubt_lead();
+        if (membership->primary) membership->replica.doubt_lead_until(lapses_at);
     }
 }
 

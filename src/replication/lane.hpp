@@ -126,7 +126,7 @@ private:
     void tend_roles();
     void follow_routes();
     void finish_touched();
-    void doubt_leads();
+    void doubt_leads(Instant now);
     void note_clock_step(Duration step);
     void close_entries();
     void ship_drafts();

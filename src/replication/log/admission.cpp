@@ -98,7 +98,7 @@ void Admission::admit(const std::function<Door()>& door, const Take& take) {
     was_shut_ = door() == Door::shut;
 }
 
-void Admission::on_logged(Endpoint from, const Bundle& inputs, LogIndex entry, bool holds_acknowledgements) {
+void Admission::on_logged(Endpoint from, const Bundle& inputs, LogIndex entry, bool returns_credit_early) {
     const std::size_t place = place_of(inputs.kind);
     if (unrun_.empty() || unrun_.back().entry != entry) unrun_.push_back({entry, lane_.now});
     unrun_.back().inputs[place] += inputs.count;
@@ -107,7 +107,7 @@ void Admission::on_logged(Endpoint from, const Bundle& inputs, LogIndex entry, b
     lane_.counts.inputs += inputs.count;
     light_since_sweep_ += inputs.kind == RequestKind::light_input ? inputs.count : 0;
     // Otherwise its answer gives the credit back soon enough.
-    if (!holds_acknowledgements && !line.accounts.contains(from)) return;
+    if (!returns_credit_early && !line.accounts.contains(from)) return;
     Account& account = line.accounts[from];
     account.taken = inputs.last_id;
     account.taken_in_period += inputs.count;
@@ -150,7 +150,7 @@ void Admission::on_executed(LogIndex through, Duration took, Instant held_until)
     allowance_.on_run(run, took, share_of_node(), !is_late && !is_holding());
 }
 
-void Admission::sweep(bool holds_acknowledgements) {
+void Admission::sweep(bool returns_credit_early) {
     light_since_sweep_ = 0;
     const bool ends_period = lane_.now >= period_ends_;
     if (ends_period) {
@@ -158,7 +158,7 @@ void Admission::sweep(bool holds_acknowledgements) {
         const bool is_stalled = !unrun_.empty() && lane_.now - unrun_.front().at > lane_.tuning.input_work;
         if (!is_holding() && !is_stalled) allowance_.fade();
     }
-    for (const RequestKind kind : kinds_of_input) grant(kind, holds_acknowledgements, ends_period);
+    for (const RequestKind kind : kinds_of_input) grant(kind, returns_credit_early, ends_period);
 }
 
 void Admission::on_answer(ByteView answer) {
@@ -186,7 +186,7 @@ void Admission::hand_back(Line& line, Endpoint gateway, Account& account) {
     std::erase(line.turns, gateway);
 }
 
-void Admission::grant(RequestKind kind, bool holds_acknowledgements, bool ends_period) {
+void Admission::grant(RequestKind kind, bool returns_credit_early, bool ends_period) {
     Line& line = lines_[place_of(kind)];
     auto& accounts = line.accounts;
     if (accounts.empty()) return;
@@ -210,7 +210,7 @@ void Admission::grant(RequestKind kind, bool holds_acknowledgements, bool ends_p
             lane_.send(gateway, peer::Credit{shard_, kind, std::exchange(account.taken, std::nullopt),
                                              account.has_overflowed ? 0 : account.credit, is_waiting});
         }
-        const bool is_settled = ends_period && !is_waiting && account.credit == full_credit && !holds_acknowledgements;
+        const bool is_settled = ends_period && !is_waiting && account.credit == full_credit && !returns_credit_early;
         each = is_settled ? accounts.erase(each) : std::next(each);
     }
 }

@@ -46,12 +46,12 @@ public:
     // Passes on held inputs for as long as there is room.
     void admit(const std::function<Door()>& door, const Take& take);
 
-    void on_logged(Endpoint from, const Bundle& inputs, LogIndex entry, bool holds_acknowledgements);
+    void on_logged(Endpoint from, const Bundle& inputs, LogIndex entry, bool returns_credit_early);
     // The node may have been given none of these entries before `held_until`.
     void on_executed(LogIndex through, Duration took, Instant held_until);
     void on_answer(ByteView answer);
     // Grants credit.
-    void sweep(bool holds_acknowledgements);
+    void sweep(bool returns_credit_early);
 
 private:
     struct Held {
@@ -95,7 +95,7 @@ private:
     [[nodiscard]] Duration share_of_node() const;
     [[nodiscard]] bool is_better_handed_back(Account& account) const;
     void hand_back(Line& line, Endpoint gateway, Account& account);
-    void grant(RequestKind kind, bool holds_acknowledgements, bool ends_period);
+    void grant(RequestKind kind, bool returns_credit_early, bool ends_period);
 
     LaneContext& lane_;
     ShardId shard_;

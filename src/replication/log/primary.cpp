@@ -65,8 +65,8 @@ Admission::Door Primary::door(const Service& service) const {
     return lags ? Admission::Door::ajar : Admission::Door::open;
 }
 
-bool Primary::holds_acknowledgements() const {
-    return replicator_->saved() < replica_.log().committed();
+bool Primary::returns_credit_early() const {
+    return replicator_->saved() < replica_.log().committed() || slow_commits_.have_another_cause_than_links();
 }
 
 bool Primary::full() const {
@@ -337,7 +337,9 @@ void Primary::log_outages() {
 
 void Primary::sweep() {
     replicator_->sweep();
+    replica_.catch_up();  // A doubt about its lead may have lapsed.
     mark_ages();
+    slow_commits_.sweep(replica_.log().last(), replicator_->sent_for_a_commit(), replica_.log().committed());
     lacks_disk_room_ = lane_.lacks_disk_room_for(replica_.shard());
     // Keeps an idle shard's clock and alarm from going back with the cluster's time.
     replica_.advance_clock_to(lane_.wall);
@@ -347,7 +349,7 @@ void Primary::sweep() {
     if (Service* serving = service()) {
         log_held_notes(*serving);
         drop_overdue_cuts(*serving);
-        serving->admission.sweep(holds_acknowledgements());
+        serving->admission.sweep(returns_credit_early());
         serving->large_emitters.note_transcripts_committed(replica_.transcripts().committed_through(), lane_.now);
     }
     if (lane_.now < trim_at_) return;

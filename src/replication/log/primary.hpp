@@ -11,6 +11,7 @@
 #include "replication/log/large_emitters.hpp"
 #include "replication/log/letter_window.hpp"
 #include "replication/log/replicator.hpp"
+#include "replication/log/slow_commits.hpp"
 #include "replication/log/tick_alarm.hpp"
 #include "replication/log/token_buckets.hpp"
 #include "replication/log/verdict.hpp"
@@ -187,7 +188,7 @@ private:
     [[nodiscard]] bool has_room_for_transcripts() const;
     [[nodiscard]] Admission::Door door(const Service& service) const;
     [[nodiscard]] bool overloaded(const Service& service) const { return door(service) != Admission::Door::open; }
-    [[nodiscard]] bool holds_acknowledgements() const;
+    [[nodiscard]] bool returns_credit_early() const;
     [[nodiscard]] bool full() const;
 
     LaneContext& lane_;
@@ -214,6 +215,7 @@ private:
     TickAlarm tick_alarm_;
     TokenBuckets token_buckets_;
     Instant trim_at_;
+    SlowCommits slow_commits_;
     std::pair<LogIndex, Instant> unsaved_commit_;  // An entry that was committed then, until it is saved.
     LogIndex last_at_trim_{};
     LogIndex awaited_{};  // The log's end at `awaited_since_`.

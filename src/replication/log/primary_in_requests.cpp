@@ -90,7 +90,7 @@ void Primary::take(Service& service, Endpoint from, const Bundle& inputs) {
         map.is_set_back(replica_.shard()) || service.large_emitters.has_any()) [[unlikely]]
         return inputs.for_each(replica_.shard(), [&](const peer::Request& input) { take(service, from, input); });
     begin_events(inputs.count).append(inputs.events);
-    service.admission.on_logged(from, inputs, open_index(), holds_acknowledgements());
+    service.admission.on_logged(from, inputs, open_index(), returns_credit_early());
     note_request_logged();
 }
 
@@ -113,7 +113,7 @@ void Primary::take(Service& service, Endpoint from, const peer::Request& request
     log(event::Request{from, request.id, *payload}, is_probe ? 0 : 1);
     const LogIndex entry = open_index();
     request.is_input() ? service.admission.on_logged(from, {request.kind, request.edition, 1, request.id}, entry,
-                                                     holds_acknowledgements())
+                                                     returns_credit_early())
                        : service.cut_wait.on_logged(entry, from, request.id, *payload);
     note_request_logged();
 }

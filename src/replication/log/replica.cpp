@@ -219,6 +219,7 @@ void Replica::trim(LogIndex unwanted_through) {
 void Replica::execute_ahead(bool ahead) {
     ahead_ = ahead;
     lead_proved_by_ = {};
+    brief_doubt_ = {};
     if (ahead && awaits_turn_to_read()) begin_reading();
     if (ahead) give_up_mend();
     // A new primary is about to commit these. If they are cut after all, so is what it ran, and it is loaded again.

@@ -129,6 +129,8 @@ public:
     // Another member may have taken over. Whatever the node ran of a tail that is then cut would cost a load, so it
     // runs only committed entries until one that is logged from now on has shown that the lead stands.
     void doubt_lead() { lead_proved_by_ = log_.last() + 1; }
+    // The same, but at most until then.
+    void doubt_lead_until(Instant end) { brief_doubt_ = {log_.last() + 1, end}; }
     [[nodiscard]] Instant lead_proved_at() const { return lead_proved_at_; }
     // Gives the node the entry that is to be appended next, which may gain a preface meanwhile. False if the node is
     // behind, and so would not answer soon.
@@ -262,7 +264,9 @@ private:
     void mend_or_reload(LogIndex sound_through, work::LoadCause cause);
     void settle_transcripts();
     [[nodiscard]] bool is_lead_in_doubt() const {
-        return log_.committed() < lead_proved_by_ || lane_.tuning.runs_only_committed;
+        const auto [proved_by, end] = brief_doubt_;
+        return log_.committed() < lead_proved_by_ || (log_.committed() < proved_by && lane_.now < end) ||
+               lane_.tuning.runs_only_committed;
     }
     [[nodiscard]] LogIndex runnable() const;
     [[nodiscard]] bool gives_way();
@@ -319,6 +323,7 @@ private:
     std::optional<LogIndex> woken_at_;  // The commit point then, until the node has caught up.
     bool ahead_ = false;
     LogIndex lead_proved_by_{};
+    std::pair<LogIndex, Instant> brief_doubt_;
     Instant lead_proved_at_;
     Generation load_generation_ = 0;
     LogIndex loaded_at_{};  // A patch leaves it, since the state still rests on what was run since.

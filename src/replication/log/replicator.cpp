@@ -317,6 +317,12 @@ void Replicator::advance_commit() {
     if (has_fault_committed || replica_.latest_verdict() != verdict) probe_all();
 }
 
+LogIndex Replicator::sent_for_a_commit() const {
+    std::array<LogIndex, most_members> sent{replica_.log().last()};
+    std::ranges::transform(followers_, sent.begin() + 1, &Follower::sent);
+    return third_highest(sent);
+}
+
 // If no disk has the entry, they are all slow, and a copy would only add to their work.
 bool Replicator::wants_another_member() const {
     const Map& map = *lane_.map;

@@ -11,7 +11,6 @@ constexpr Duration watch_interval = 10ms;
 constexpr Duration repeat_interval = 50ms;
 constexpr Duration gateway_silence = 50ms + watch_interval;
 constexpr Duration answer_patience = 2s;
-constexpr std::size_t calls_per_shard = 64;
 
 template <class Family>
 std::string encode_frame(const Family& any) {
@@ -219,7 +218,7 @@ void Client::set_reading(bool reading) {
 }
 
 void Client::transmit(std::uint64_t id, Call& call) {
-    call.to_repeat = under_way_[call.shard] >= calls_per_shard;
+    call.to_repeat = under_way_[call.shard] >= most_under_way_;
     if (call.to_repeat) return;
     ++under_way_[call.shard];
     call.sent = world_.now();

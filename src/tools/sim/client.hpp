@@ -43,6 +43,8 @@ public:
 
     // As a token would grant them. Call it before the first input.
     void set_terms(const InputTerms& terms) { terms_ = terms; }
+    // With each shard. Further calls wait in the client.
+    void allow_under_way(std::size_t calls) { most_under_way_ = calls; }
     // Keeps to its box, whatever happens to that.
     void stay() { stays_ = true; }
     // Drops the connection, and with it the answers on their way.
@@ -94,6 +96,7 @@ private:
     std::map<std::string, std::uint64_t> numbers_;
     std::map<std::uint64_t, Call> calls_;
     std::map<ShardId, std::size_t> under_way_;
+    std::size_t most_under_way_ = 64;
     std::set<std::uint64_t> impatient_;  // Calls that do not wait for a deferred reply.
     std::uint64_t last_id_ = 0;
     std::deque<Stream> streams_;
