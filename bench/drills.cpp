@@ -39,9 +39,10 @@ void add_kind(std::string_view name, Drill::Kind kind, const std::vector<Drill>&
 }  // namespace
 
 Drills::Drills(const Options& options, const ClusterFile& cluster, std::filesystem::path folder)
-    : options_(options), folder_(std::move(folder)), http_(cluster, options.patience) {
+    : options_(options), folder_(std::move(folder)), http_(cluster, options.patience), queries_(options, cluster) {
     plan_.insert(plan_.end(), options.broadcasts, Drill::Kind::broadcast);
     plan_.insert(plan_.end(), options.scans, Drill::Kind::scan);
+    plan_.insert(plan_.end(), options.queries, Drill::Kind::query);
     plan_.insert(plan_.end(), options.backups, Drill::Kind::backup);
     plan_.insert(plan_.end(), options.deploys, Drill::Kind::deploy);
     plan_.insert(plan_.end(), options.splits, Drill::Kind::split);
@@ -55,6 +56,9 @@ Drill Drills::run(std::uint32_t turn) {
             break;
         case Drill::Kind::scan:
             scan("total");
+            break;
+        case Drill::Kind::query:
+            queries_.run(turn);
             break;
         case Drill::Kind::backup:
             back_up(turn);
@@ -119,6 +123,7 @@ std::string Drills::scan(std::string_view fields) {
 }
 
 void Drills::audit() {
+    queries_.audit();
     if (broadcasts_ == 0) return;
     std::istringstream lines(scan("books"));
     for (std::string line; std::getline(lines, line);) {
@@ -130,6 +135,7 @@ void Drills::audit() {
 void add_drills(const std::vector<Drill>& drills, const Timeline& timeline, boost::json::object& figures) {
     add_kind("broadcast", Drill::Kind::broadcast, drills, timeline, figures);
     add_kind("scan", Drill::Kind::scan, drills, timeline, figures);
+    add_kind("query", Drill::Kind::query, drills, timeline, figures);
     add_kind("backup", Drill::Kind::backup, drills, timeline, figures);
     add_kind("deploy", Drill::Kind::deploy, drills, timeline, figures);
     add_kind("split", Drill::Kind::split, drills, timeline, figures);

@@ -4,13 +4,14 @@
 #include <boost/json/object.hpp>
 
 #include "bench/options.hpp"
+#include "bench/query_drills.hpp"
 #include "bench/timeline.hpp"
 #include "client/rest/client.hpp"
 
 namespace tandem::bench {
 
 struct Drill {
-    enum class Kind : std::uint8_t { broadcast, scan, backup, deploy, split };
+    enum class Kind : std::uint8_t { broadcast, scan, query, backup, deploy, split };
 
     Kind kind = Kind::broadcast;
     Instant began;
@@ -29,7 +30,7 @@ public:
     [[nodiscard]] std::uint32_t count() const { return static_cast<std::uint32_t>(plan_.size()); }
     // They come in the order of their kinds.
     Drill run(std::uint32_t turn);
-    // Checks that every process has had each broadcast once.
+    // Checks that every process has had each broadcast once, and that queries add up.
     void audit();
 
 private:
@@ -45,6 +46,7 @@ private:
     const std::filesystem::path folder_;
     std::vector<Drill::Kind> plan_;
     rest::Client http_;
+    QueryDrills queries_;
     std::uint32_t broadcasts_ = 0;
 };
 

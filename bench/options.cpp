@@ -152,6 +152,10 @@ void add_run_flags(CLI::App& app, Options& options) {
         ->check(CLI::Range(0, 1000));
     app.add_option("--scans", options.scans, "The same for scans of one field of every process")
         ->check(CLI::Range(0, 1000));
+    app.add_option("--queries", options.queries, "The same for queries of every meter, whose answers are checked")
+        ->check(CLI::Range(0, 1000));
+    app.add_option("--queries-at-once", options.queries_at_once, "How many are asked together each time")
+        ->check(CLI::Range(1, 100));
     app.add_option("--backups", options.backups, "The same for whole backups")->check(CLI::Range(0, 1000));
     app.add_option("--deploys", options.deploys, "The same for deploys")->check(CLI::Range(0, 1000));
     app.add_option("--splits", options.splits, "The same for splits of one shard")->check(CLI::Range(0, 1000));
@@ -273,9 +277,10 @@ void check(const Options& options) {
     require(options.fault == Fault::none || !is_trial, "--fault", "interfaces and consumers are timed without");
     require(options.rate > 0 || options.load != Load::consumer, "--rate", "records are emitted at a given rate");
     require(
-        options.broadcasts + options.scans + options.backups + options.deploys + options.splits == 0 ||
+        options.broadcasts + options.scans + options.queries + options.backups + options.deploys + options.splits ==
+                0 ||
             ((options.load == Load::grid || is_national) && options.fault == Fault::none && options.cluster.empty()),
-        "--broadcasts, --scans, --backups, --deploys and --splits",
+        "--broadcasts, --scans, --queries, --backups, --deploys and --splits",
         "are for the grid or the national load, on the benchmark's own cluster and without a fault");
     require(options.broadcasts + options.scans == 0 || !is_national, "--broadcasts and --scans", "are for the grid");
     require(options.storms == 0 || (is_national && substations_of(options) >= national::regions), "--storms",

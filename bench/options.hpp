@@ -75,6 +75,8 @@ struct Options {
     Duration fault_length{15'000'000};
     std::uint32_t broadcasts = 0;
     std::uint32_t scans = 0;
+    std::uint32_t queries = 0;
+    std::uint32_t queries_at_once = 1;
     std::uint32_t backups = 0;
     std::uint32_t deploys = 0;
     std::uint32_t splits = 0;

@@ -56,6 +56,7 @@ ROWS = {
     'interfaces': '--load interfaces --seconds 21',
     '4-million': f'{NATIONAL} --processes 4104000 --fault kill --seconds 25',
     '10-million': f'{NATIONAL} --processes 10260000 --storms 3 --seconds 21',
+    'queries': f'{NATIONAL} --processes 10260000 --queries 10 --seconds 20',
     '40-million': f'{NATIONAL} --processes 41040000 --shards 192 --rate 500000 --storms 1 --fault kill --seconds 30 '
                   '--max-wait 60',
     'in-memory': LARGE_METERS,
@@ -75,7 +76,7 @@ LABELS = {
     'memory_bytes_per_meter': 'B/meter', 'latest_timer_ms': 'timer', 'storm_longest_wait_ms': 'storm',
     'storm_own_longest_ms': 'own', 'operator_longest_ms': 'operator', 'sent_bytes_per_event': 'B/event',
     'packets_per_second': 'packets', 'loads': 'loads', 'primaries_replaced': 'replaced',
-    **{f'{drill}_{figure}': label for drill in ('split', 'deploy', 'backup', 'broadcast', 'scan')
+    **{f'{drill}_{figure}': label for drill in ('split', 'deploy', 'backup', 'broadcast', 'scan', 'query')
        for figure, label in (('ms', drill), ('p99_ms', 'its-p99'), ('longest_wait_ms', 'its-longest'))},
 }
 # The figures to show for each item of these lists.

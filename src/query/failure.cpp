@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 namespace tandem::query {
 
 void require_room(std::size_t bytes, limits::Memory most) {

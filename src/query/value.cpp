@@ -27,6 +27,10 @@ std::weak_ordering compare_mixed(Integer left, double right) {
     return right >= 0x1p127 ? std::weak_ordering::less : left <=> static_cast<Integer>(right);
 }
 
+std::weak_ordering reversed(std::weak_ordering order) {
+    return std::is_lt(order) <=> std::is_gt(order);
+}
+
 int rank_of(Kind kind) {
     return static_cast<int>(kind == Kind::real ? Kind::integer : kind);
 }
@@ -78,7 +82,7 @@ std::weak_ordering compare_unlike(const Value& left, const Value& right) {
     if (rank_of(left.kind()) != rank_of(right.kind())) return rank_of(left.kind()) <=> rank_of(right.kind());
     if (left.kind() == Kind::bytes) return left.bytes() <=> right.bytes();
     if (left.kind() == Kind::integer) return compare_mixed(left.integer(), right.real());
-    if (right.kind() == Kind::integer) return 0 <=> compare_mixed(right.integer(), left.real());
+    if (right.kind() == Kind::integer) return reversed(compare_mixed(right.integer(), left.real()));
     return compare_reals(left.real(), right.real());
 }
 

@@ -109,6 +109,15 @@ TEST(Bench, TimesBroadcastsAndScansUnderLoad) {
     EXPECT_GT(run.json().at("scan_ms").to_number<double>(), 0);
 }
 
+TEST(Bench, TimesQueriesAndChecksTheirAnswers) {
+    for (const char* const load : {"--load=grid", "--load=national"}) {
+        const Outcome run = bench(
+            {load, "--boxes=3", "--nodes=1", "--processes=2052", "--rate=1000", "--queries=2", "--queries-at-once=2"});
+        ASSERT_EQ(run.status, 0) << run;
+        EXPECT_GT(run.json().at("query_ms").to_number<double>(), 0);
+    }
+}
+
 TEST(Bench, TimesBackupsDeploysAndSplitsUnderLoad) {
     const Outcome run =
         bench({"--boxes=3", "--nodes=1", "--processes=600", "--rate=4000", "--backups=1", "--deploys=2", "--splits=1"});

@@ -198,6 +198,10 @@ class OddAnswers(unittest.TestCase):
         client = self.connect(lambda _: answer(b'{"process":"a/b","state":{}}\n'))
         self.assertRaisesRegex(tandem.TandemError, "broke off", lambda: list(client.scan()))
 
+    def test_a_query_without_its_end_is_never_whole(self) -> None:
+        client = self.connect(lambda _: answer(b'{"n":1}\n{"end":true,"count":2}\n'), patience=1e-6)
+        self.assertRaisesRegex(tandem.TandemError, "broke off", lambda: client.query("select 1"))
+
     def test_damaged_answers_raise_nothing_but_its_own_error(self) -> None:
         dice = random.Random(1)
         sound = b""
@@ -216,6 +220,7 @@ class OddAnswers(unittest.TestCase):
             (b'{"status":"refused","detail":"no"}\n', lambda: client.send("a/b", "A")),
             (b'{"state":{}}', lambda: client.inspect("a/b")),
             (EVENTS, lambda: client.follow("a/b").read(0)),
+            (b'{"n":1}\n{"end":true,"count":1}\n', lambda: client.query("select 1")),
             (b'{"process":"a/b","state":{}}\n{"end":true}\n', lambda: list(client.scan())),
         ]
         for sound, call in calls:

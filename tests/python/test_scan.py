@@ -51,6 +51,18 @@ class Scans(ClusterTest):
         self.assert_fails("unavailable", "such as account/a", lambda: next(states))
         self.assertEqual(len(list(self.client.scan(allow_waiting=True))), 1)
 
+    def test_a_query_outlasts_its_box_and_says_what_it_lacks(self) -> None:
+        self.client.send_many((name, "Deposit", {"amount": 2**62}) for name in ACCOUNTS)
+        sql = "select sum(balance) as money, true as end, 'x' as error from account"
+        expected = [{"money": 60 * 2**62, "end": True, "error": "x"}]
+        self.assertEqual(self.client.query(sql), expected)
+        self.assert_fails("refused", "balanse", lambda: self.client.query("select balanse from account"))
+        self.cluster.kill(self.own_box())
+        self.assertEqual(self.client.query(sql), expected)
+        self.client.send("account/1", "Throw")
+        self.assert_fails("unavailable", "such as account/1", lambda: self.client.query(sql))
+        self.assertEqual(self.client.query(sql, allow_waiting=True), expected)
+
     def test_keeps_to_the_fields_and_the_tokens_prefix(self) -> None:
         self.client.send_many((f"account/{key}", "Deposit", {"amount": 5}) for key in ("a1", "b1"))
         reader = self.connect(token=self.cluster.token("a", "--prefix", "account/a"))

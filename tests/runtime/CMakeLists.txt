@@ -12,7 +12,7 @@ add_dependencies(runtime_benchmark grid)
 
 # It has a real node's allocator.
 add_executable(national_benchmark national_benchmark.cpp)
-target_link_libraries(national_benchmark PRIVATE tandem_node)
+target_link_libraries(national_benchmark PRIVATE tandem_node tandem_sql)
 target_compile_definitions(national_benchmark PRIVATE NATIONAL_MODULE="$<TARGET_FILE:national>")
 add_dependencies(national_benchmark national)
 

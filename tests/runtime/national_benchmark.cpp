@@ -18,6 +18,7 @@
 #include "protocol/heap_shelf.hpp"
 #include "protocol/input_notes.hpp"
 #include "protocol/transcript.hpp"
+#include "query/sql/planner.hpp"
 #include "runtime/node_core.hpp"
 
 namespace tandem {
@@ -40,6 +41,7 @@ struct Shape {
     std::uint32_t seconds = 10;
     std::uint32_t storms = 2;
     bool grouped = false;
+    std::vector<std::string> queries;
     std::string module = NATIONAL_MODULE;
 };
 
@@ -149,6 +151,30 @@ public:
                    backup_.take_nanoseconds() / events, bytes_in_use() / shape_.meters / 2);
     }
 
+    // The primary works off all that it has before the beat ends.
+    void time_queries(std::string_view sql, std::uint32_t at_once) {
+        const std::shared_ptr<const Module> module = Module::load(shape_.module);
+        const std::string plan = wire::encode(query::sql::plan_query(sql, module->schema(), national_hash).plan);
+        const std::uint64_t first = requests_ + 1;
+        const auto ask_all = [&](const auto& request_for) {
+            for (std::uint64_t cut = first; cut < first + at_once; ++cut) {
+                Buffer request;
+                wire::put_frame<request::Any>(request, request_for(CutId{cut}));
+                for (ShardId id = 0; id < shape_.shards; ++id) add(id, event::Request{{}, ++requests_, request.view()});
+            }
+            run_beat();
+        };
+        is_querying_ = true;
+        ask_all([&](CutId cut) { return request::OpenQuery{cut, plan}; });
+        primary_.take_nanoseconds();
+        ask_all([](CutId cut) { return request::AdvanceCut{cut, CutStep::take}; });
+        fmt::print("{:>5.0f} ns for a meter, with {} at once: {}\n", primary_.take_nanoseconds() / shape_.meters,
+                   at_once, sql);
+        ask_all([](CutId cut) { return request::AdvanceCut{cut, CutStep::drop}; });
+        backup_.take_nanoseconds();
+        is_querying_ = false;
+    }
+
     void save_and_load() {
         std::vector<BinPtr> bins;
         for (ShardId id = 0; id < shape_.shards; ++id)
@@ -245,7 +271,9 @@ private:
                 add(send.to, event::Message{executed.shard, send.number, send.payload});
                 shards_[executed.shard].last_sent.back() = send.number;
             };
-            const auto expect_saved = [](const output::Answer& answer) { TANDEM_CHECK(answer.acknowledges); };
+            const auto expect_saved = [&](const output::Answer& answer) {
+                TANDEM_CHECK(answer.acknowledges || is_querying_);
+            };
             wire::for_each_frame<output::Any>(executed.outputs, wire::Overloaded{route, expect_saved, ignore});
             const ByteView lines = wire::Reader(executed.transcripts).get<Transcript>().lines;
             backup_.order(to_node::Execute{shards_[executed.shard].entry, lines});
@@ -272,6 +300,7 @@ private:
     std::uint64_t announcements_ = 0;
     std::uint64_t requests_ = 0;
     double events_ = 0;
+    bool is_querying_ = false;
 };
 
 // Each is a function of its own, which a profiler can select.
@@ -311,6 +340,9 @@ void measure(const Shape& shape) {
     country.pass(12);
     country.report("warming up");
     measure_steady(country, shape);
+    for (const std::string& sql : shape.queries) {
+        for (const std::uint32_t at_once : {1, 1, 12}) country.time_queries(sql, at_once);
+    }
     for (std::uint32_t storm = 0; storm < shape.storms; ++storm) {
         measure_inputs(country, 3 * storm % national::regions);
         measure_broadcast(country, (3 * storm + 1) % national::regions);
@@ -327,6 +359,7 @@ void measure(const Shape& shape) {
 int main(int argc, char** argv) {
     tandem::Shape shape;
     CLI::App app("Times the nodes under the national load");
+    app.add_option("--query", shape.queries, "Times this one, in SQL, after the steady seconds");
     app.add_option("--meters", shape.meters, "A multiple of 10,000");
     app.add_option("--shards", shape.shards, "How many shards each node has");
     app.add_option("--state-bytes", shape.state_bytes, "The size of a meter's state");

@@ -68,6 +68,15 @@ test("markup in a name or a payload is shown as text", async () => {
     assert.equal(await page.count("main img, #x"), 0);
 });
 
+test("a query shows its table with every digit and no markup, or why it was refused", async () => {
+    await page.enter("#sql", "select _name, total from tally order by total desc");
+    await page.sees("#answer", /^_name\s+total\s+tally\/watched\s+4611686018427387907.*<img src=x.*3 rows/s);
+    assert.equal(await page.count("main img, #x"), 0);
+    await page.screenshot("query");
+    await page.enter("#sql", "select totl from tally");
+    await page.sees("#answer", 'tally has no field "totl"');
+});
+
 test("a parked process shows its event and the reason", async () => {
     await client.send("tally/broken", "Add", { amount: -1 });
     await page.enter("#prefix", "tally/broken");

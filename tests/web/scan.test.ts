@@ -64,6 +64,19 @@ test("a scan keeps to its fields and its token's prefix", async () => {
     await assert.rejects(gather(reader.scan("", { fields: ["balanse"] })), { kind: "refused", message: /balanse/ });
 });
 
+test("a query keeps every digit and its token's prefix, also when its box is dead", async () => {
+    const made = await administer("POST", "/v1/tokens", { name: "q", role: "read", prefix: "account/a" });
+    const reader = connect(boxNamed("b3"), (made as { token: string }).token);
+    const sql = "select sum(balance) * 1024 as money, true as end, 'x' as error from account";
+    const expected = [{ money: 2n ** 70n, end: true, error: "x" }];
+    assert.deepEqual(await reader.query(sql), expected);
+    await assert.rejects(reader.query("select balanse from account"), { kind: "refused", message: /balanse/ });
+    freeze(boxNamed("b3"));
+    assert.deepEqual(await reader.query(sql), expected);
+    thaw(boxNamed("b3"));
+    await eventually(async () => assert.ok((await connect(boxNamed("b0")).status()).healthy));
+});
+
 test("a scan that breaks off says so", async () => {
     const client = connect(boxNamed("b0"));
     const memo = "m".repeat(20_000);
@@ -87,4 +100,7 @@ test("a scan throws after its last state while an acknowledged input waits", asy
     assert.deepEqual((await states.next()).value, expected);
     await assert.rejects(states.next(), { kind: "unavailable", message: /such as account\/parked/ });
     assert.deepEqual(await gather(client.scan("account/parked", { fields, allowWaiting: true })), [expected]);
+    const sql = "select balance from account where _name = 'account/parked'";
+    await assert.rejects(client.query(sql), { kind: "unavailable", message: /such as account\/parked/ });
+    assert.deepEqual(await client.query(sql, { allowWaiting: true }), [{ balance: 5 }]);
 });

@@ -9,6 +9,7 @@ from ._boxes import Boxes, Request, Timing, endpoints_of
 from ._consumer import Consumer
 from ._errors import SendManyError, TandemError
 from ._follower import Follower, Position, Record
+from ._query import query
 from ._scan import Mail, State, scan
 from ._sender import Sender
 from ._stream import Stream
@@ -177,6 +178,13 @@ class Client:
         one raises after its last state.
         """
         return scan(self._boxes, prefix, fields, mail, allow_waiting)
+
+    def query(self, sql: str, *, enum_names: bool = False, allow_waiting: bool = False) -> list[dict[str, Any]]:
+        """The rows that answer a question in SQL about all processes of one type, from one cut.
+
+        With `enum_names`, enumerators come by name. `allow_waiting` is as for `scan`.
+        """
+        return query(self._boxes, sql, enum_names, allow_waiting)
 
     def close(self) -> None:
         """Ends every stream, and fails every call that is under way."""

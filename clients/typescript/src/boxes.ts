@@ -14,6 +14,8 @@ export interface Timing {
     patienceMs: number;
 }
 
+type Deadlines = Omit<Timing, "patienceMs">;
+
 // A box answers within 10 s even if the shard does not, so a longer wait would gain nothing.
 const longestWaitMs = 12_000;
 
@@ -73,7 +75,7 @@ export class Boxes {
     }
 
     /** The wait doubles with each failure in a row, so that a slow cluster is not taken for a dead one for ever. */
-    begin(failures: number, { heartbeatMs, silenceMs }: Omit<Timing, "patienceMs"> = this.timing): Attempt {
+    begin(failures: number, { heartbeatMs, silenceMs }: Deadlines = this.timing): Attempt {
         const limitMs = (chars: number, inARow: number): number => {
             const growth = 2 ** Math.max(inARow - 1, 0);
             return Math.max(silenceMs, Math.min(silenceMs * growth, longestWaitMs)) + this.link.allowanceMs(chars);
@@ -90,9 +92,13 @@ export class Boxes {
     }
 
     /** One try. Throws a TandemError, after leaving the box if another might do better. */
-    async once<Result>(failures: number, use: (attempt: Attempt) => Promise<Result>): Promise<Result> {
+    async once<Result>(
+        failures: number,
+        use: (attempt: Attempt) => Promise<Result>,
+        deadlines?: Deadlines,
+    ): Promise<Result> {
         if (this.closed) throw new TandemError("unavailable", "the client is closed");
-        const attempt = this.begin(failures);
+        const attempt = this.begin(failures, deadlines);
         try {
             return await use(attempt);
         } catch (error) {
@@ -109,12 +115,12 @@ export class Boxes {
     }
 
     /** Tries box after box, until patience runs out. */
-    async persist<Result>(use: (attempt: Attempt) => Promise<Result>): Promise<Result> {
+    async persist<Result>(use: (attempt: Attempt) => Promise<Result>, deadlines?: Deadlines): Promise<Result> {
         const deadline = performance.now() + this.timing.patienceMs;
         for (let failures = 0; ; ++failures) {
             await backOff(failures);
             try {
-                return await this.once(failures, use);
+                return await this.once(failures, use, deadlines);
             } catch (error) {
                 if (isFinal(error) || this.closed || performance.now() > deadline) throw error;
             }

@@ -6,6 +6,7 @@ import { TandemError } from "./error.js";
 import { parseJson, stringifyInput } from "./json.js";
 import { Outputs } from "./output.js";
 import { Positions } from "./positions.js";
+import { query, type QueryOptions } from "./query.js";
 import { scan, type ScannedMail, type ScannedState, type ScanOptions } from "./scan.js";
 import { Sender } from "./sender.js";
 import type {
@@ -156,10 +157,15 @@ export class Client<Types extends Record<keyof Types, ProcessType> = AnyTypes> {
         return scan(this.boxes, prefix, options);
     }
 
+    /** The rows that answer a question in SQL about all processes of one type, from one cut. */
+    async query<Row = Record<string, unknown>>(sql: string, options: QueryOptions = {}): Promise<Row[]> {
+        return (await query(this.boxes, sql, options)) as Row[];
+    }
+
     async list(options: ListOptions = {}): Promise<Listing> {
         const given = Object.entries(options).filter(([, value]) => value !== undefined && value !== "");
-        const query = given.map(([name, value]) => `${name}=${encodeURIComponent(String(value))}`);
-        return (await this.get(`/v1/processes?${query.join("&")}`)) as Listing;
+        const parameters = given.map(([name, value]) => `${name}=${encodeURIComponent(String(value))}`);
+        return (await this.get(`/v1/processes?${parameters.join("&")}`)) as Listing;
     }
 
     /** One box's view. If that box is out of touch with the others, the next call asks another. */

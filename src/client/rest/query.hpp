@@ -1,6 +1,7 @@
 // Asks a cluster a query, for the command and for the C++ library. A query is safe to repeat, and its answer is whole.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "client/rest/client.hpp"

@@ -8,6 +8,7 @@ import { HistoryView } from "./history.js";
 import { offerSorting, searchedName, watchListing } from "./listing.js";
 import { ParkedView } from "./parked.js";
 import { linkTo, watchProcess } from "./process.js";
+import { offerQueries } from "./query.js";
 import { Rates } from "./rates.js";
 import { repeat, restartable } from "./repeat.js";
 import { rememberSettings } from "./settings.js";
@@ -130,6 +131,7 @@ function watchProcesses(client: Client, edition: () => string, session: AbortSig
         if (/^[^/]+\/./.test(searchedName())) location.hash = linkTo(searchedName());
     };
     offerSorting(relist);
+    offerQueries(client, edition, session);
     window.onhashchange = () => {
         reopen();
         find("#one-process", HTMLElement).scrollIntoView({ block: "center" });

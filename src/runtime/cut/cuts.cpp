@@ -187,8 +187,8 @@ void Cuts::serve(Turn& turn, Subscriber client, const request::OpenCut& open) {
     const Purpose purpose = is_backup ? Purpose::backup : Purpose::scan;
     if (!makes_room(turn, client, open.cut, purpose)) return;
     if (is_backup && !may_finish_broadcasts(turn)) return turn.answer(client, answer::Unfinished{});
-    shard.cuts->cuts_.push_back({{open.cut, purpose, Phase::open, shard.now + cut_lease},
-                                 std::make_unique<Image>(shard, turn.workspace.records, open.contents)});
+    Cut& cut = shard.cuts->cuts_.emplace_back(Cut{{open.cut, purpose, Phase::open, shard.now + cut_lease}});
+    cut.image = std::make_unique<Image>(shard, turn.workspace.records, open.contents);
     if (is_backup) finish_broadcasts(turn);
     turn.answer(client, answer::Done{});
 }

@@ -235,6 +235,15 @@ public final class TandemClient implements AutoCloseable {
         return new Scan(boxes, mapper, options);
     }
 
+    /** The rows that answer a question in SQL about all processes of one type, from one cut. */
+    public List<Value> query(String sql) {
+        return query(Query.of(sql));
+    }
+
+    public List<Value> query(Query query) {
+        return query.ask(boxes, mapper);
+    }
+
     /** Waits as {@link #flush} does, unless a future's callback calls it, and then does as {@link #abort}. */
     @Override
     public void close() {

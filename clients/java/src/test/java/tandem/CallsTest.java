@@ -161,6 +161,17 @@ class CallsTest extends OnCluster {
     }
 
     @Test
+    void aQueryIsWholeOrSaysWhatItLacks() {
+        client.sendMany(IntStream.rangeClosed(1, 100).mapToObj(key -> add("tally/" + key, key))::iterator);
+        String sql = "select sum(total) as total, true as end from tally where total > 50";
+        assertEquals(List.of(new Total(3775)), client.query(sql).stream().map(row -> row.as(Total.class)).toList());
+        assertFails(REFUSED, "totl", () -> client.query("select totl from tally"));
+        client.sendMany(List.of(add("tally/1", -1), add("tally/1", 1)));
+        assertFails(UNAVAILABLE, "tally/1", () -> client.query(sql));
+        assertEquals(1, client.query(Query.of(sql).allowingWaiting()).size());
+    }
+
+    @Test
     void aScanIsWholeOrSaysWhatItLacks() {
         client.sendMany(IntStream.rangeClosed(1, 3000).mapToObj(key -> add("tally/" + key, key))::iterator);
         ScanOptions totals = ScanOptions.prefix("tally/").withFields("total");

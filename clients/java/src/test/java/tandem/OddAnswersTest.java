@@ -155,6 +155,7 @@ class OddAnswersTest {
         Map<String, Runnable> calls = Map.of(
                 "{\"status\":\"saved\",\"reply\":{}}\n", () -> client.ask(add("a/b", 1)),
                 "{\"status\":\"refused\",\"detail\":\"no\"}\n", () -> client.send(add("a/b", 1)),
+                "{\"n\":1}\n{\"end\":true,\"count\":1}\n", () -> client.query("select 1"),
                 "{\"state\":{}}", () -> client.inspect("a/b"),
                 "event: start\ndata: {\"reader\":0,\"after\":0}\n\ndata: {\"reader\":0,\"number\":3,\"record\":{}}\n\n",
                 () -> client.follow("a/b").read(Duration.ZERO),
