@@ -93,6 +93,21 @@ TEST_P(NewPrimary, HandsOutNoCheckpointUntilWhatShapedItIsCommitted) {
     EXPECT_TRUE(replica.has_snapshot_ready());
 }
 
+// It could lead again before it is loaded. To log the second entry's transcript would be to call the first's empty.
+TEST_P(NewPrimary, ThatLosesATranscriptWhichItFollowedLogsNoneOfThoseThatItMadeAfterIt) {
+    const LogIndex second = first.index + 1;
+    replica.cut_after(first.index);
+    append({first.term, second}, "");
+    const std::string piece = wire::encode(TranscriptPiece{2, TranscriptPiece::Part::whole, "a record"});
+    append({first.term, second + 1}, wire::encode(preface_mark) + wire::encode(Preface{2, piece}));
+    replica.execute_ahead(true);
+    replica.on(from_node::Executed{.index = second, .transcripts = wire::encode(Transcript{second, "another"})});
+    replica.execute_ahead(false);
+    replica.cut_after(second);
+    replica.transcripts().begin_logging();
+    EXPECT_FALSE(replica.transcripts().has_unlogged());
+}
+
 INSTANTIATE_TEST_SUITE_P(Uncommitted, NewPrimary, testing::Values(transcript_of_first(), park_in_first()),
                          [](const auto& tail) { return tail.index == 0 ? "Transcript" : "Park"; });
 

@@ -126,7 +126,8 @@ void Replica::cut_after(LogIndex index) {
     transcripts_.cut_after(index);
     parks_.cut_after(index);
     lineage_.cut_after(index);
-    if (fed_ > index || (state_ == State::live && transcripts_.has_followed_one_that_was_cut())) {
+    const bool is_in_node = state_ == State::live || state_ == State::faulted;
+    if (fed_ > index || (is_in_node && transcripts_.has_followed_one_that_was_cut())) {
         TANDEM_RARE("former primary discards its state");
         mend_or_reload(settled, work::LoadCause::log_cut);
     }
@@ -301,6 +302,7 @@ void Replica::forget_node() {
     awaited_.clear();
     fault_.reset();
     difference_.reset();
+    transcripts_.forget_node();
     debt_.forget_node();
     orders_.forget_node();
 }

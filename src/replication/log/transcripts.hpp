@@ -34,6 +34,11 @@ public:
     void on_fed_without_transcript(LogIndex index) { fed_without_through_ = index; }
     void on_fed_with_transcript(LogIndex index) { followed_through_ = index; }
     void on_executed(LogIndex index, ByteView made, const std::shared_ptr<const Buffer>& owner = nullptr);
+    // What it has made may rest on followed transcripts that the log has lost. Logged, it would declare those empty.
+    void forget_node() {
+        unsettled_.clear();
+        made_.clear();
+    }
     void on_went_by_clock(LogIndex index) { went_by_clock_ = std::max(went_by_clock_, index); }
     [[nodiscard]] LogIndex went_by_clock() const { return went_by_clock_; }
     // By its own clock, the node has left out events that the log may yet say to have run.
