@@ -25,10 +25,10 @@ INSTANTIATE_TEST_SUITE_P(Fixed, Seeds, testing::Range<std::uint64_t>(0, fixed_se
 
 // Each of these once failed for a fault of its own. A change in the product's timing may lead one elsewhere.
 TEST(Simulator, KeepsEveryPromiseOnTheSeedsThatOnceFailed) {
-    for (const std::uint64_t seed :
-         {910473,   910809,  133155644, 140960574, 150008685, 160313038, 180019558, 510923,   504360,
-          37000692, 1303778, 2009068,   3007449,   3014449,   5004393,   902842,    7215614,  7235902,
-          7243676,  7256331, 7283206,   11017328,  11024578,  12003842,  12032683,  30048250, 7100013745})
+    for (const std::uint64_t seed : std::initializer_list<std::uint64_t>{
+             910473,   910809,  133155644, 140960574, 150008685, 160313038, 180019558, 510923,   504360,
+             37000692, 1303778, 2009068,   3007449,   3014449,   5004393,   902842,    7215614,  7235902,
+             7243676,  7256331, 7283206,   11017328,  11024578,  12003842,  12032683,  30048250, 7100013745})
         EXPECT_THAT(run_trial(seed).problems, IsEmpty()) << "tandem-simulate --replay " << seed;
 }
 
