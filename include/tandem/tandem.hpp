@@ -4,6 +4,7 @@
 #pragma once
 
 #include "tandem/context.hpp"
+#include "tandem/field_places.hpp"
 #include "tandem/fields.hpp"
 #include "tandem/process_code.hpp"
 
@@ -158,6 +159,8 @@ public:
             offer_vetting<Process>();
             if (!detail::holds<detail::HasOwnLoading, Process>())
                 describer_.remark(description::remark::always_loads, defined.description.state);
+            describer_.remark(description::field_places_remark, defined.description.state,
+                              detail::encoded_field_places<Process>(name));
             return ProcessOptions<Process, Messages...>(describer_, defined);
         }
     }

@@ -21,7 +21,7 @@ void write_integer(Integer integer, Buffer& out) {
     char* const start = out.reserve(longest);
     const auto narrow = static_cast<std::int64_t>(integer);
     const char* const end =
-        narrow == integer ? std::to_chars(start, start + longest, narrow).ptr : fmt::format_to(start, "{}", integer);
+        is_narrow(integer) ? std::to_chars(start, start + longest, narrow).ptr : fmt::format_to(start, "{}", integer);
     out.grow(static_cast<std::size_t>(end - start));
 }
 

@@ -25,6 +25,10 @@ Value integer_result(Op op, Integer left, Integer right) {
         return {};
     } else if (right == -1) {  // The least integer would trap.
         overflows = op == Op::divide && __builtin_sub_overflow(0, left, &result);
+    } else if (is_narrow(left) && is_narrow(right)) {  // Dividing 128 bits is a call, and several times slower.
+        const auto dividend = static_cast<std::int64_t>(left);
+        const auto divisor = static_cast<std::int64_t>(right);
+        result = op == Op::divide ? dividend / divisor : dividend % divisor;
     } else {
         result = op == Op::divide ? left / right : left % right;
     }
@@ -85,6 +89,11 @@ bool is_like(std::string_view text, std::string_view pattern) {
             after_percent = ++next;
             percent_ends = at;
             if (next == pattern.size()) return true;
+            // What is left can only match the end, if it is all plain letters.
+            const auto is_special = [](char letter) { return letter == '%' || letter == '_' || letter == '\\'; };
+            const std::string_view ending = pattern.substr(next);
+            if (std::ranges::none_of(ending, is_special) && ending.size() <= text.size() - at)
+                return std::ranges::equal(text.substr(text.size() - ending.size()), ending, {}, lower, lower);
         } else if (has_next && pattern[next] == '_') {
             ++next;
             at = after_character(text, at);

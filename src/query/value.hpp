@@ -11,6 +11,10 @@ namespace tandem::query {
 // It holds every signed and unsigned field, and no cluster has enough of those to overflow their sum.
 __extension__ using Integer = __int128;
 
+inline bool is_narrow(Integer integer) {
+    return integer == static_cast<std::int64_t>(integer);
+}
+
 class Value {
 public:
     enum class Kind : std::uint8_t { null, integer, real, bytes };

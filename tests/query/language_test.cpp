@@ -4,6 +4,7 @@
 #include "module/schema/json.hpp"
 #include "query/fields.hpp"
 #include "query/oracle.hpp"
+#include "query/placed_fields.hpp"
 #include "query/sql/planner.hpp"
 
 namespace tandem::oracle {
@@ -22,6 +23,7 @@ struct Sites {
         query::Answer answer(query::sql::plan_query(sql, schema, {}), std::make_shared<std::atomic<std::size_t>>());
         const query::Plan plan = query::decode_plan(wire::encode(answer.query().plan)).value();
         const query::FieldReader reader(schema, schema.find_process("site")->state, plan.fields);
+        const auto placed = query::PlacedFields::find(schema, *schema.find_process("site"), plan.fields);
         std::vector<query::Value> cells(plan.fields.size());
         for (ShardId shard = 0; shard < shards; ++shard) {
             query::Part part(plan);
@@ -29,7 +31,7 @@ struct Sites {
                 const std::string name = fmt::format("site/{}", place);
                 const std::string state = encode_value(all[place]);
                 if (!part.passes_by_name({name, cells})) continue;
-                reader.read(state, cells);
+                placed&& place % 2 == 0 ? placed->read(&all[place], cells) : reader.read(state, cells);
                 part.add({name, cells});
             }
             Buffer stream;
@@ -72,6 +74,16 @@ TEST(Oracle, RandomQueriesGiveWhatSqliteGivesOnAnExport) {
         }
     }
     EXPECT_GT(with_rows, 1000);
+}
+
+TEST(Language, NumbersAndTextAreReadInPlaceUnlessTheyAreSavedAsSomethingElse) {
+    const schema::Schema& schema = estate_module()->schema();
+    const auto is_placed = [&](const std::vector<query::FieldPath>& paths) {
+        return query::PlacedFields::find(schema, *schema.find_process("site"), paths).has_value();
+    };
+    EXPECT_TRUE(is_placed({{"watts"}, {"mode"}, {"amps"}, {"dark_since"}, {"note"}, {"depot", "zone"}, {"is_dark"}}));
+    for (const query::FieldPath& path : {query::FieldPath{"installed"}, {"place"}, {"history"}, {"tags", "a"}})
+        EXPECT_FALSE(is_placed({{"watts"}, path})) << path[0];
 }
 
 TEST(Language, SumsOfIntegersAreExactBeyond64Bits) {

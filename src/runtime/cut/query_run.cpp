@@ -28,6 +28,7 @@ QueryRun::QueryRun(const ShardState& shard, ByteView plan, query::SharedBytes he
     steps_per_row_ = query::steps_per_row(plan_);
     unread_ = PlaceSet::all_below(shard.processes.size());
     reader_.emplace(type_->program->schema(), type_->description->state, plan_.fields);
+    placed_ = query::PlacedFields::find(type_->program->schema(), *type_->description, plan_.fields);
     cells_.resize(plan_.fields.size());
     part_.emplace(plan_);
 }
@@ -37,30 +38,41 @@ bool QueryRun::is_due(std::size_t place) {
     if (!unread_.contains(place)) return false;
     const ProcessTable& processes = shard_.processes;
     const std::string_view name = processes.name_at(place);
-    if (name.starts_with(plan_.prefix)) {
+    if (same_bytes(name.substr(0, plan_.prefix.size()), plan_.prefix)) {
         const bool rests = processes.rests(place);
         if (rests ? processes.habit_at(place).is_parked : processes.is_unsettled(place)) return true;
-        if (part_->passes_by_name({name, cells_})) {
+        if ((!rests || processes.type_at(place) != nullptr) && part_->passes_by_name({name, cells_})) {
             if (!plan_.fields.empty()) return true;
-            if (!rests || processes.type_at(place) != nullptr) add({name, cells_});
+            add({name, cells_});
         }
     }
     unread_.erase(place);
     return false;
 }
 
-void QueryRun::read(std::size_t place, const Process& process, Buffer& state) {
+void QueryRun::prefetch_state(const Process& process) const {
+    const void* const object = process.instance.object();
+    placed_ ? placed_->prefetch(object) : prefetch_lines<ProcessTable::state_lines>(object);
+}
+
+void QueryRun::read(std::size_t place, Visited& visited) {
     unread_.erase(place);
-    if (process.ties && process.ties->inputs_in_mail != 0)
-        part_->waiting().add(process.ties->inputs_in_mail, process.name());
-    const query::Row row{process.name(), cells_};
-    if (!process.instance || !part_->passes_by_name(row)) return;
-    if (!plan_.fields.empty()) {
-        if (state.empty()) process.save_state(state);
-        const bool is_planned = &process.instance.type() == type_;
-        reader_->read(is_planned ? state.view() : in_planned_type(process, state.view()), cells_);
-    }
+    const Ties* const ties = visited.process == nullptr ? nullptr : visited.process->ties.get();
+    if (ties != nullptr && ties->inputs_in_mail != 0) part_->waiting().add(ties->inputs_in_mail, visited.name);
+    const query::Row row{visited.name, cells_};
+    if (visited.type == nullptr || !part_->passes_by_name(row)) return;
+    if (!plan_.fields.empty()) read_cells(visited);
     add(row);
+}
+
+void QueryRun::read_cells(Visited& visited) {
+    const void* const object = visited.process == nullptr ? nullptr : visited.process->instance.object();
+    if (placed_ && object != nullptr && visited.type == type_) return placed_->read(object, cells_);
+    if (!visited.saved) {
+        visited.process->save_state(visited.buffer);
+        visited.saved = visited.buffer.view();
+    }
+    reader_->read(visited.type == type_ ? *visited.saved : in_planned_type(visited), cells_);
 }
 
 void QueryRun::add(const query::Row& row) {
@@ -70,27 +82,29 @@ void QueryRun::add(const query::Row& row) {
 }
 
 // A hook is its author's code, which may only run in a step of every copy.
-ByteView QueryRun::in_planned_type(const Process& process, ByteView state) {
-    const ProcessType& earlier = process.instance.type();
+ByteView QueryRun::in_planned_type(const Visited& visited) {
+    const ProcessType& earlier = *visited.type;
+    const ByteView state = *visited.saved;
     if (type_->program->has_same_state_as(earlier)) return state;
     const schema::Schema& from = earlier.program->schema();
     const schema::Schema& to = type_->program->schema();
     const schema::TypeId saved_as = earlier.description->state;
     if (std::exchange(converts_by_names_, &earlier) != &earlier &&
         find_upgrade_hook(from, saved_as, to, *type_->description))
-        refuse_earlier_state(process, "it needs the upgrade hook");
+        refuse_earlier_state(visited, "it needs the upgrade hook");
     converted_.clear();
     if (const schema::Problem problem = transcode(from, saved_as, state, to, type_->description->state, converted_,
                                                   {.drops = drops_, .refuses_retyping = true}))
-        refuse_earlier_state(process, *problem);
+        refuse_earlier_state(visited, *problem);
     return converted_.view();
 }
 
-void QueryRun::refuse_earlier_state(const Process& process, std::string_view why) const {
-    if (!process.is_parked() || shard_.program != type_->program || shard_.conversion.left != 0)
+void QueryRun::refuse_earlier_state(const Visited& visited, std::string_view why) const {
+    const bool is_parked = visited.process != nullptr && visited.process->is_parked();
+    if (!is_parked || shard_.program != type_->program || shard_.conversion.left != 0)
         throw Failure("a deploy has yet to convert every state", Fault::passing);
     throw Failure(
-        fmt::format("{} is parked with a state of an earlier module, and {}. Resume or kill it", process.name(), why));
+        fmt::format("{} is parked with a state of an earlier module, and {}. Resume or kill it", visited.name, why));
 }
 
 void QueryRun::finish() {

@@ -4,9 +4,19 @@
 
 #include "query/fields.hpp"
 #include "query/part.hpp"
+#include "query/placed_fields.hpp"
 #include "runtime/state/shard_state.hpp"
 
 namespace tandem::runtime {
+
+// One process, as all the queries that need it see it.
+struct Visited {
+    std::string_view name;
+    const ProcessType* type = nullptr;  // Null if it has no state.
+    const Process* process = nullptr;   // Null if it rests and is not parked.
+    Buffer& buffer;                     // Empty at first.
+    std::optional<ByteView> saved;      // Set if there is no `process`, and otherwise once a query has needed it.
+};
 
 class QueryRun {
 public:
@@ -21,8 +31,9 @@ public:
     [[nodiscard]] std::optional<std::size_t> first_unread(std::size_t from) const { return unread_.first_from(from); }
     // Whether `read` is still needed for that place. If its name tells all that matters, this deals with it.
     [[nodiscard]] bool is_due(std::size_t place);
-    // For one that is due. `state` is empty, or what an earlier call has saved of this process.
-    void read(std::size_t place, const Process& process, Buffer& state);
+    // These two are for one that is due. The first is for an awake one, once its record has arrived.
+    void prefetch_state(const Process& process) const;
+    void read(std::size_t place, Visited& visited);
     [[nodiscard]] std::size_t steps_per_row() const { return steps_per_row_; }
     // How many of those `is_due` may take.
     [[nodiscard]] std::size_t steps_by_name() const { return plan_.name_filter || cells_.empty() ? steps_per_row_ : 0; }
@@ -32,8 +43,9 @@ public:
 
 private:
     void add(const query::Row& row);
-    ByteView in_planned_type(const Process& process, ByteView state);
-    [[noreturn]] void refuse_earlier_state(const Process& process, std::string_view why) const;
+    void read_cells(Visited& visited);
+    ByteView in_planned_type(const Visited& visited);
+    [[noreturn]] void refuse_earlier_state(const Visited& visited, std::string_view why) const;
 
     const ShardState& shard_;
     query::Plan plan_;
@@ -42,6 +54,7 @@ private:
     std::vector<std::string> drops_;     // That its deploy allowed.
     PlaceSet unread_;
     std::optional<query::FieldReader> reader_;
+    std::optional<query::PlacedFields> placed_;
     std::vector<query::Value> cells_;
     const ProcessType* converts_by_names_ = nullptr;  // An earlier type that is known to need no hook.
     Buffer converted_;

@@ -78,9 +78,14 @@ void QueryWalk::fetch_batch(Walker& walker) {
     for (walker.next = *place; place && batch_.size() < most && work_ns_ < piece_ns;
          place = run.first_unread(*place + 1)) {
         work_ns_ += name_ns + step_ns * run.steps_by_name();
-        if (run.is_due(*place)) processes.prefetch(batch_.emplace_back(*place));
+        if (!run.is_due(*place)) continue;
+        const Process* const awake = processes.awake_at(batch_.emplace_back(*place));
+        awake == nullptr ? processes.prefetch(*place)
+                         : prefetch_bytes(awake, sizeof awake->instance + sizeof awake->ties);
     }
-    for (const std::size_t each : batch_) processes.prefetch_state(each);
+    for (const std::size_t each : batch_) {
+        if (const Process* const awake = processes.awake_at(each)) run.prefetch_state(*awake);
+    }
 }
 
 void QueryWalk::read_for_all(std::size_t place) {
@@ -95,14 +100,27 @@ void QueryWalk::read_for_all(std::size_t place) {
 }
 
 void QueryWalk::read_for_those_due(std::size_t place) try {
+    const ProcessTable& processes = shard_.processes;
     state_.clear();
-    shard_.processes.peek(place, [&](const Process& process) {
+    Visited visited{.name = processes.name_at(place), .buffer = state_};
+    const auto read_for_each = [&] {
         for (QueryRun* const run : due_) {
             work_ns_ += step_ns * run->steps_per_row();
-            attempt(*run, [&] { run->read(place, process, state_); });
+            attempt(*run, [&] { run->read(place, visited); });
         }
-    });
-    work_ns_ += (shard_.processes.is_on_disk(place) ? disk_ns : record_ns) + state_.size() / saved_bytes_per_ns;
+    };
+    if (processes.rests(place) && !processes.habit_at(place).is_parked) {
+        visited.type = processes.type_at(place);
+        visited.saved = processes.resting_state_at(place, state_);
+        read_for_each();
+    } else {
+        processes.peek(place, [&](const Process& process) {
+            visited.process = &process;
+            visited.type = process.instance ? &process.instance.type() : nullptr;
+            read_for_each();
+        });
+    }
+    work_ns_ += (processes.is_on_disk(place) ? disk_ns : record_ns) + state_.size() / saved_bytes_per_ns;
 } catch (const std::runtime_error& error) {
     for (QueryRun* const run : due_) run->fail(failure_to_read(error));
     has_ended_any_ = true;

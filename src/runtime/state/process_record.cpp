@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "base/check.hpp"
+
 namespace tandem::runtime {
 namespace {
 
@@ -224,6 +226,18 @@ std::size_t write_body(const Process& process, std::uint32_t module, Buffer& out
     wire::put(out, process.ties != nullptr);
     if (process.ties) save_ties(*process.ties, process.pressed, out);
     return module_at;
+}
+
+ByteView state_in_body(ByteView body) {
+    wire::Reader in(body);
+    Producers().load(in);
+    const bool has_state = in.get<bool>();
+    in.get<std::uint32_t>();
+    in.get<Life>();
+    Rate().load(in);
+    const auto state = in.get<ByteView>();
+    TANDEM_CHECK(has_state && in.ok());
+    return state;
 }
 
 void read_body(Process& process, wire::Reader& in, const TypeInModule& type_in, Spill* spill) {

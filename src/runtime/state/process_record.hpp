@@ -21,6 +21,8 @@ std::size_t write_body(const Process& process, std::uint32_t module, Buffer& out
 using TypeInModule = std::function<const ProcessType*(std::uint32_t module)>;
 // The process's state then stands for bytes of the body. Without `spill`, all its mail is held in memory.
 void read_body(Process& process, wire::Reader& in, const TypeInModule& type_in, Spill* spill);
+// The saved state alone, of a process that has one.
+ByteView state_in_body(ByteView body);
 
 // Writes what `write()` appends to `out` as a wire ByteView, without copying it. The length is a varint padded to a
 // fixed width, so that it can be filled in afterwards.

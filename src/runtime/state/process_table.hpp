@@ -136,7 +136,12 @@ public:
         Buffer body;
         look(std::as_const(*unpack(place, body)));
     }
-    // The same for a record that was this table's when it was pinned in the store.
+    // Far cheaper, for one that rests and has a state. The bytes lie in `body`.
+    [[nodiscard]] ByteView resting_state_at(std::size_t place, Buffer& body) const {
+        records_.write_body(homes_[place].packed().address, 0, body);
+        return state_in_body(body.view());
+    }
+    // As `peek`, for a record that was this table's when it was pinned in the store.
     void peek_at_pinned(std::string_view name, RestingRecords::Packed packed,
                         const std::function<void(const Process&)>& look) const;
     template <class Look>
