@@ -46,6 +46,7 @@ servers:
 	scripts/fetch-kubernetes
 	scripts/install-packages java
 	scripts/fetch-kafka-broker
+	scripts/fetch-openid-provider
 
 typescript: engine all
 

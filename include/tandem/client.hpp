@@ -77,6 +77,9 @@ struct Access {
     std::vector<std::string> endpoints;
     std::string token;
     std::string ca;  // In PEM. Needed for https endpoints only.
+    // For tokens that expire. If it is set, it is asked in place of `token` for each new connection, within a call of
+    // the client. So it should keep a token, and renew that well before its end. What it throws counts as a failed try.
+    std::function<std::string()> token_source;
 };
 Access load_access(const std::filesystem::path& cluster_file);
 

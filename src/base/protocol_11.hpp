@@ -33,6 +33,7 @@ constexpr Protocol one_beat = protocol_of_0_7;           // The cluster keeps on
 constexpr Protocol reported_room = protocol_of_0_7;      // Boxes report how much room they have.
 constexpr Protocol third_spares = protocol_of_0_7;       // A shard may have six members.
 constexpr Protocol token_shares = protocol_of_0_7;       // Tokens have priorities and rates.
+constexpr Protocol sign_on = protocol_of_0_7;            // The map may name a provider of signed tokens.
 constexpr Protocol mended_copies = protocol_of_0_7;      // A copy is mended from a peer, in place of a load.
 constexpr Protocol awaited_copies = protocol_of_0_7;     // A primary says when acknowledgements wait for a copy.
 

@@ -24,7 +24,11 @@ void find_address(Target& target) {
 }  // namespace
 
 Boxes::Boxes(const Access& access, const ClientOptions& options, std::string producer)
-    : token_(access.token), producer_(std::move(producer)), silence_(options.silence), patience_(silence_) {
+    : token_(access.token),
+      token_source_(access.token_source),
+      producer_(std::move(producer)),
+      silence_(options.silence),
+      patience_(silence_) {
     for (Target& target : targets_of(access)) {
         order_.push_back(boxes_.size());
         boxes_.push_back({std::move(target)});
@@ -162,6 +166,14 @@ void Boxes::move_to(std::vector<Attempt>::iterator attempt, Instant now, Change&
     change.joined = true;
 }
 
+bool Boxes::renew_token() try {
+    if (token_source_) token_ = token_source_();
+    return true;
+} catch (const std::exception& error) {
+    trouble_ = fmt::format("to get a token: {}", error.what());
+    return false;
+}
+
 void Boxes::start_attempt(Instant now, Change& change) {
     for (std::size_t turn = 0; turn < order_.size(); ++turn) {
         const std::size_t box = order_.front();
@@ -171,6 +183,10 @@ void Boxes::start_attempt(Instant now, Change& change) {
         // In a search a new connection to the same box may help, if it is the old one that is broken.
         if (!is_searching_ && (box == current_.box || !boxes_[box].target.address)) continue;
         if (is_searching_ && std::exchange(boxes_[box].may_have_moved, false)) find_address(boxes_[box].target);
+        if (!renew_token()) {
+            boxes_[box].next_attempt = now + pause_between_standbys;
+            return;
+        }
         Attempt attempt{box, std::make_unique<Connection>(boxes_[box].target, from_client::Hello{token_, producer_},
                                                           silence_, now)};
         attempt.connection->keep_to_history(history_);

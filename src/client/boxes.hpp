@@ -65,11 +65,13 @@ private:
     void move_to(std::vector<Attempt>::iterator attempt, Instant now, Change& change);
     void ping_all();
     void search(Instant now, Change& change);
+    [[nodiscard]] bool renew_token();
     void start_attempt(Instant now, Change& change);
     std::unique_ptr<Connection> give_up(Attempt& attempt, Instant now, Change& change);
     void leave(Instant now, Change& change);
 
     std::string token_;
+    std::function<std::string()> token_source_;
     std::string producer_;
     Duration silence_;
     Patience patience_;

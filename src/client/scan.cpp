@@ -100,6 +100,8 @@ ClientError broken_off(const std::exception& cause) {
 
 ClusterFile cluster_of(const Session& session) {
     ClusterFile cluster{session.access().endpoints, session.access().token, session.access().ca};
+    if (const auto& source = session.access().token_source)
+        cluster.token_source = std::make_shared<TokenSource>(source);
     const auto in_use = static_cast<std::ptrdiff_t>(session.boxes().endpoint());
     std::ranges::rotate(cluster.endpoints, cluster.endpoints.begin() + in_use);
     return cluster;

@@ -333,6 +333,12 @@ private:
                 consumer));
         }
         std::ranges::move(advice_on_services(map_, census_.services()), std::back_inserter(lines));
+        if (const Login* const login = map_.login(); login != nullptr && login->provider.away_since) {
+            lines.push_back(fmt::format(
+                "The provider of single sign-on does not answer ({}). Its tokens work until they expire, and sessions "
+                "go on.",
+                login->provider.trouble));
+        }
         return lines;
     }
 

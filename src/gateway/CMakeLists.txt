@@ -5,6 +5,10 @@ find_package(CURL 7.87 REQUIRED)
 target_include_directories(tandem_gateway SYSTEM PRIVATE ${CURL_INCLUDE_DIRS})
 target_link_libraries(tandem_gateway PRIVATE tandem_dashboard ${CMAKE_DL_LIBS})
 
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(JOSE REQUIRED IMPORTED_TARGET GLOBAL jose)
+target_link_libraries(tandem_gateway PRIVATE PkgConfig::JOSE)
+
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS openapi/routes.json)
 file(READ openapi/routes.json routes)
 configure_file(openapi/routes_text.cpp.in openapi_routes.cpp @ONLY)

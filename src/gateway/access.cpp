@@ -13,6 +13,8 @@
 #include "protocol/sender_limits.hpp"
 
 #include "cluster/coordinator/changes.hpp"
+#include "gateway/sign_on/people.hpp"
+#include "gateway/sign_on/persons_grant.hpp"
 
 namespace tandem::gateway {
 namespace {
@@ -21,8 +23,10 @@ constexpr std::array<std::string_view, 3> role_names{"read", "send", "admin"};
 
 constexpr char version_mark = '.';
 constexpr char serial_mark = '-';
+constexpr char persons_key_mark = '_';
 constexpr std::string_view bearer_prefix = "session-";
 constexpr const char* ended_by_removal = "the session has ended, as all do when a box is removed. Sign in again";
+constexpr const char* expired_token = "the token has expired";
 constexpr const char* unknown_token = "the token is unknown or has been revoked";
 
 using Digest = std::array<unsigned char, SHA256_DIGEST_LENGTH>;
@@ -130,9 +134,30 @@ void require_access(const Grant& grant, const Need& need) {
     if (need.name) require_reach(grant, *need.name);
 }
 
+void require_reach(const Grant& grant, std::string_view process) {
+    const auto reaches = [&](const std::string& prefix) { return process.starts_with(prefix); };
+    if (std::ranges::none_of(grant.more_prefixes, reaches)) require_reach(static_cast<const Token&>(grant), process);
+}
+
 void require_reach(const Token& token, std::string_view process) {
     if (process.starts_with(token.prefix)) return;
     deny(fmt::format("the token reaches only processes whose names start with \"{}\"", token.prefix));
+}
+
+// An answer for only one of a person's prefixes would pass for all that they may see.
+std::string narrowed_to_reach(const Grant& grant, const std::string& prefix) {
+    std::vector<std::string> own = grant.more_prefixes;
+    own.push_back(grant.prefix);
+    std::ranges::sort(own);
+    std::vector<std::string> parts;
+    for (const std::string& each : own) {
+        if (prefix.starts_with(each)) return prefix;
+        if (each.starts_with(prefix) && (parts.empty() || !each.starts_with(parts.back()))) parts.push_back(each);
+    }
+    if (parts.size() > 1)
+        deny(fmt::format("a request can cover only one of your prefixes, and this spans {}", fmt::join(parts, ", ")));
+    if (parts.empty()) require_reach(grant, prefix);
+    return parts.at(0);
 }
 
 void require_message(const Grant& grant, std::string_view name) {
@@ -181,7 +206,9 @@ const std::string& owner_of(const Map& map, const Token& token) {
 
 bool is_listed_in(const Map* map, const Grant& grant) {
     if (map == nullptr) return grant.is_first_token;
-    if (!grant.is_first_token && std::ranges::count(map->tokens, grant.hash, &Token::hash) == 0) return false;
+    if (grant.person ? !is_person_listed_in(*map, grant)
+                     : !grant.is_first_token && std::ranges::count(map->tokens, grant.hash, &Token::hash) == 0)
+        return false;
     if (grant.session && (grant.pass_salt != map->since_10().pass_salt || map->needs_new_pass_salt())) return false;
     const Revocations& revocations = map->later.since_9.revocations;
     return std::ranges::count(revocations.first_tokens, grant.hash) == 0 &&
@@ -197,13 +224,16 @@ Access::Access(const FirstToken& first, std::function<MapPtr()> newest_map, std:
 Grant Access::authenticate(std::string_view secret, Judging judging) const {
     if (secret.empty()) throw Refusal("send the header \"Authorization: Bearer TOKEN\"", Status::unauthorized);
     const View seen = view();
-    if (hash_of_token(secret) == admin_.hash) return admit(seen, admin_, judging);
+    const std::string whole_hash = hash_of_token(secret);
+    if (whole_hash == admin_.hash) return admit(seen, admin_, judging);
     const Map* const map = seen.map.get();
     if (secret.starts_with(bearer_prefix)) {
         const std::string_view key = secret.substr(std::min(secret.size(), bearer_prefix.size() + 2 * sizeof(Digest)));
         const bool is_signed = is_same_secret(secret, signed_bearer(map, key));
         return admit_session(seen, key, is_signed ? session_in(map, key) : std::nullopt, judging);
     }
+    if (people_ != nullptr && map != nullptr && map->login() != nullptr && looks_signed(secret))
+        return admit_person(seen, secret, whole_hash, judging);
     const std::string hash = hash_of_token(split_secret(secret).first);
     const Token* const token = find(map, [&](const Token& each) { return each.hash == hash; });
     return admit(seen, token != nullptr ? std::optional(Grant{*token}) : std::nullopt, judging);
@@ -214,6 +244,13 @@ Grant Access::authenticate(const SessionPass& pass, Judging judging) const {
     std::optional<Grant> found = session_in(seen.map.get(), pass.key);
     if (found && !is_same_secret(pass.cookie, signed_pass(seen.map.get(), *found, {}).cookie)) found.reset();
     return admit_session(seen, pass.key, found, judging);
+}
+
+Grant Access::admit_person(const View& seen, std::string_view token, const std::string& hash, Judging judging) const {
+    if (judging == Judging::by_current_map) seen.require_current();
+    Grant grant = grant_of(people_->find(token, hash, seen.map));
+    require_valid_in(seen, grant, judging);
+    return grant;
 }
 
 Grant Access::admit_session(const View& seen, std::string_view key, const std::optional<Grant>& found,
@@ -233,7 +270,7 @@ Grant Access::admit(const View& seen, const std::optional<Grant>& found, Judging
     if (const TokenLimits* const limits = seen.map ? limits_of(*seen.map, grant) : nullptr) grant.limits = *limits;
     if (grant.limits.is_narrow())
         grant.sender_limits = SenderLimits::encode(grant.limits.consumer, grant.limits.messages);
-    grant.owner = seen.map ? owner_of(*seen.map, grant) : grant.name;
+    if (!grant.person) grant.owner = seen.map ? owner_of(*seen.map, grant) : grant.name;
     if (const TokenShare* const share = seen.map ? share_of(*seen.map, grant) : nullptr) {
         grant.terms = {.rate = share->rate, .token = hash64(share->token_hash)};
         if (share->priority != Priority::normal)
@@ -245,6 +282,8 @@ Grant Access::admit(const View& seen, const std::optional<Grant>& found, Judging
 }
 
 bool Access::has_expired(const Grant& grant) const {
+    if (grant.person)
+        return people_->expiry_of(*grant.person, grant.session.has_value(), newest_map_()) != People::Expiry::ahead;
     return grant.limits.expires && *grant.limits.expires <= clock_();
 }
 
@@ -271,18 +310,26 @@ void Access::require_still_valid(const Grant& grant, Judging judging) const {
 }
 
 bool Access::is_revoked(const Grant& grant) const {
-    return has_expired(grant) || !is_listed_in(newest_map_().get(), grant);
+    const MapPtr map = newest_map_();
+    return has_expired(grant) || !is_listed_in(map.get(), grant) ||
+           (grant.person && people_->is_key_withdrawn(*grant.person, map));
 }
 
 void Access::require_valid_in(const View& seen, const Grant& grant, Judging judging) const {
     // The first token is the only one that a box with an empty disk can know.
     if (judging == Judging::by_current_map && !grant.is_first_token) seen.require_current();
-    if (has_expired(grant)) throw Refusal("the token has expired", Status::unauthorized);
+    if (grant.person && grant.session && people_->expiry_of(*grant.person, true, seen.map) == People::Expiry::unsettled)
+        throw Unsettled();
+    if (has_expired(grant)) throw Refusal(expired_token, Status::unauthorized);
     if (is_listed_in(seen.map.get(), grant)) return;
+    // The person may have other roles, which the next try will find.
+    if (grant.person && !grant.session) throw CannotJudge(why_revoked(grant));
     throw Refusal(grant.session ? why_revoked(grant) : unknown_token, Status::unauthorized);
 }
 
 const char* Access::why_revoked(const Grant& grant) const {
+    if (grant.person && has_expired(grant)) return expired_token;
+    if (grant.person && !grant.session) return "the roles of single sign-on or the provider's keys have changed";
     if (!grant.session) return "the token has been revoked";
     const MapPtr map = newest_map_();
     const bool is_by_removal =
@@ -291,7 +338,7 @@ const char* Access::why_revoked(const Grant& grant) const {
 }
 
 // Like a secret, the key names a map that lists its token.
-SessionPass Access::pass_for(const Token& token) const {
+SessionPass Access::pass_for(const Token& token, const Person* person) const {
     const MapPtr map = newest_map_();
     if (map && map->needs_new_pass_salt()) throw CannotJudge("a box has just been removed: try again");
     SessionId session;
@@ -300,6 +347,7 @@ SessionPass Access::pass_for(const Token& token) const {
         session = {map->version, wire::Fixed64{std::uniform_int_distribution<std::uint64_t>(1)(random)}};
     }
     SessionPass pass = signed_pass(map.get(), token, session);
+    if (person != nullptr) pass.key = persons_key(map.get(), describe_for_session(*person), session);
     if (map) pass.key = issued_secret(pass.key, map->version);
     return pass;
 }
@@ -324,6 +372,7 @@ const Token* Access::find(const Map* map, const std::function<bool(const Token&)
 }
 
 std::optional<Grant> Access::session_in(const Map* map, std::string_view key) const {
+    if (key.starts_with(persons_key_mark)) return persons_session_in(map, key);
     const SessionId session = session_named_by(key);
     const Token* const token = find(map, [&](const Token& each) {
         return key.starts_with(hint_of(each)) &&
@@ -331,6 +380,25 @@ std::optional<Grant> Access::session_in(const Map* map, std::string_view key) co
     });
     if (token == nullptr) return std::nullopt;
     return Grant{{token->name, token->hash, TokenRole::read, token->prefix}, session};
+}
+
+std::optional<Grant> Access::persons_session_in(const Map* map, std::string_view key) const {
+    if (people_ == nullptr || map == nullptr || map->login() == nullptr) return std::nullopt;
+    const SessionId session = session_named_by(key);
+    const std::string_view described = key.substr(1, key.find(persons_key_mark, 1) - 1);
+    if (!is_same_secret(persons_key(map, described, session), split_secret(key).first)) return std::nullopt;
+    PersonPtr person = person_of_session(described, *map->login());
+    if (!person) return std::nullopt;
+    Grant grant = grant_of(std::move(person));
+    grant.session = session;
+    return grant;
+}
+
+// The map lists no people, so the key itself says whose it is.
+std::string Access::persons_key(const Map* map, std::string_view described, const SessionId& session) const {
+    const std::string serial = fmt::format("{}{:x}", serial_mark, static_cast<std::uint64_t>(session.serial));
+    const std::string text = fmt::format("person {} {} {}", described, session.map_version, serial);
+    return fmt::format("{0}{1}{0}{2}{3}", persons_key_mark, described, signature(signing_key(map), text), serial);
 }
 
 // Every box has the same secret, so each accepts the passes of the others. The data folder, with the hashes, lacks it.

@@ -134,6 +134,12 @@ void ClientPort::on_cluster_change() {
     for (const auto& connection : connections_) connection->on_cluster_change();
 }
 
+void ClientPort::on_change_for_people() {
+    for (const auto& connection : connections_) {
+        if (connection->streams_to_person()) connection->on_cluster_change();
+    }
+}
+
 void ClientPort::on_cut_off() {
     for (const auto& connection : connections_) connection->on_cut_off();
 }

@@ -29,6 +29,8 @@ public:
     // Ends a turn: one write for each connection that has output.
     void flush();
     void on_cluster_change();
+    // As `on_cluster_change`, for the streams of people alone, since some token of theirs expires every second.
+    void on_change_for_people();
     void on_cut_off();
     // Handshakes and large transfers take many steps, so the gateway must not rest between those.
     [[nodiscard]] bool is_in_a_hurry() const { return services_.now() < hurry_until_; }

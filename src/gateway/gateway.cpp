@@ -64,6 +64,7 @@ public:
         services_.calls().erasure_guard().set_gather([this](std::uint64_t version, const OnErasures& done) {
             services_.control.gather_erasures_since(version, services_.back_here<AllErasures>(done));
         });
+        services_.access.set_people(services_.people);
         services_.access.set_clock([&control] { return control.now(); });
         services_.dispatcher.service_callers().start({config.self, lane}, outside_);
         watch_waits();
@@ -71,6 +72,7 @@ public:
     }
 
     ~Thread() {
+        services_.people.watch().stop();  // It posts to this gateway.
         io_.stop();
         thread_.join();
     }
@@ -245,6 +247,8 @@ private:
             if (services_.is_serving())
                 wait_watch_->probe_idle(services_.control.now(), services_.control.is_watched());
             if (services_.access.take_revocations() || services_.access.take_expiries()) port_.on_cluster_change();
+            if (services_.people.take_changes()) port_.on_change_for_people();
+            services_.people.watch().tick();
             notice_cut();
             publish_waits();
             report_queues();

@@ -10,7 +10,8 @@ namespace {
 
 // A mark is only the client's word, so a token that may not read the status puts nothing there.
 void report_loss(Services& services, const Grant& grant) {
-    if (!services.witnesses_of_loss.insert(grant.name).second) return;
+    // All people count as one, since nothing bounds their number.
+    if (!services.witnesses_of_loss.insert(grant.person ? std::string(person_mark) : grant.name).second) return;
     const std::string text = fmt::format(
         "the cluster has gone back in time: a client has seen a state that no disk has, as when every data folder is "
         "put back from a copy. What was acknowledged after that copy is lost, and such clients are turned away until "

@@ -20,6 +20,12 @@ private:
     Status status_;
 };
 
+// This box cannot tell whether a token is valid, because its map is missing or may be old. Another box may.
+class CannotJudge : public Refusal {
+public:
+    explicit CannotJudge(const std::string& why) : Refusal(why, Status::service_unavailable) {}
+};
+
 // Of an input that the modules in this box's map do not accept. Only a shard knows whether one of those still runs.
 class UnfitInput : public Refusal {
 public:

@@ -2,6 +2,7 @@
 
 #include "control/exposure.hpp"
 #include "gateway/service_secrets.hpp"
+#include "gateway/sign_on/provider.hpp"
 #include "io/config/keys.hpp"
 
 namespace tandem::gateway {
@@ -15,6 +16,23 @@ std::optional<change::Any> next_step_for_secrets(const Map& map, const BoxConfig
 }
 
 }  // namespace
+
+std::shared_ptr<ProviderWatch> provider_watch_of(Control& control, BoxId self) {
+    static std::mutex mutex;
+    static std::map<const Control*, std::weak_ptr<ProviderWatch>> watches;
+    const std::lock_guard lock(mutex);
+    if (std::shared_ptr<ProviderWatch> shared = watches[&control].lock()) return shared;
+    auto watch = std::make_shared<ProviderWatch>(ProviderWatch::Surroundings{
+        self, [&control] { return control.last_known_map(); }, [&control] { return control.now(); },
+        [&control](const Provider& found) {
+            control.change(change::NoteProvider{found}, [](const ChangeResult& /*unheeded*/) {});
+        },
+        [](const Login& login, const std::stop_token& stop) {
+            return discover_provider(login.terms.issuer, login.ca, stop);
+        }});
+    watches[&control] = watch;
+    return watch;
+}
 
 CommandVersion Services::version_for(const change::Any& change) const {
     const MapPtr newest = control.last_known_map();

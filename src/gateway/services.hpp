@@ -15,6 +15,7 @@
 #include "gateway/dispatch/reviver.hpp"
 #include "gateway/limits.hpp"
 #include "gateway/query_line.hpp"
+#include "gateway/sign_on/people.hpp"
 
 namespace tandem::gateway {
 
@@ -29,6 +30,9 @@ struct Figures {
     std::atomic<std::uint64_t> waited_us;
 };
 
+// The gateways of a box share one.
+std::shared_ptr<ProviderWatch> provider_watch_of(Control& control, BoxId self);
+
 struct Services {
     const BoxConfig& config;
     Control& control;
@@ -41,6 +45,8 @@ struct Services {
     std::function<void(std::function<void()>)> offload;
     std::shared_ptr<Figures> figures;
     Catalog catalog;
+    People people{{provider_watch_of(control, config.self), [this] { return control.last_known_map(); },
+                   [this] { return control.now(); }, post}};
     Deployer::ChangeMap change_map = [this](const auto&... given) { change_with_consent(given...); };
     Deployer deployer{dispatcher, change_map};
     Reviver reviver{dispatcher, change_map, [this](std::uint64_t map_version, const OnErasures& done) {

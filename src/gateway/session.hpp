@@ -2,6 +2,7 @@
 // connection never calls its session from inside one of the session's own calls.
 #pragma once
 
+#include <exception>
 #include <memory>
 
 #include "base/buffer.hpp"
@@ -33,6 +34,9 @@ public:
     [[nodiscard]] virtual bool is_all_acknowledged() = 0;
     // The function is called even if the connection has closed by then.
     virtual void call_after(Duration pause, std::function<void()> function) = 0;
+    // The session gets no input until the result is called, in a later turn, and is then offered it even if there is
+    // none. An alarm that rings meanwhile closes the connection.
+    [[nodiscard]] virtual std::function<void()> pause_input() = 0;
     virtual void hand_over(std::shared_ptr<Session> next) = 0;
     // Ends the session, sends what is left and closes.
     virtual void finish() = 0;
@@ -59,6 +63,7 @@ public:
     virtual void on_cut_off() {}
     // A client that has stopped sending is still answered.
     [[nodiscard]] virtual bool owes_answer() const { return false; }
+    [[nodiscard]] virtual bool streams_to_person() const { return false; }
     // Closing it costs a legitimate client at most a reconnection.
     [[nodiscard]] virtual bool is_idle() const { return false; }
 
@@ -78,8 +83,24 @@ protected:
         return unsent > limits::unsent_bytes || unsent + gathered > limits::burst_bytes;
     }
 
+    // The result ends the pause. It is given a refusal for `end_pause` to throw, or null.
+    [[nodiscard]] std::function<void(std::exception_ptr)> pause() {
+        refusal_ = std::make_shared<std::exception_ptr>();
+        return [refusal = refusal_, resume = connection_->pause_input()](std::exception_ptr given) {
+            *refusal = std::move(given);
+            resume();
+        };
+    }
+    // Returns whether a pause has just ended.
+    bool end_pause() {
+        const std::shared_ptr<std::exception_ptr> refusal = std::exchange(refusal_, nullptr);
+        if (refusal && *refusal) std::rethrow_exception(*refusal);
+        return refusal != nullptr;
+    }
+
 private:
     Connection* connection_;
+    std::shared_ptr<std::exception_ptr> refusal_;  // Null unless it has paused.
 };
 
 }  // namespace tandem::gateway

@@ -106,13 +106,24 @@ void SocketConnection::on_read(error_code error, std::size_t count) {
     offer_input();
 }
 
-void SocketConnection::offer_input() {
-    if (const std::size_t offered = input_.size(); offered > 0 && unsent_bytes() <= limits::unsent_bytes) {
+void SocketConnection::offer_input(bool even_none) {
+    const std::size_t offered = input_.size();
+    if (even_none || (offered > 0 && !is_paused_ && unsent_bytes() <= limits::unsent_bytes)) {
         std::shared_ptr(session_)->on_input(input_);  // A copy, because it may hand the connection over.
         if (input_.empty() && offered > kept_buffer_bytes) input_ = Buffer();
     }
-    if (input_ended_ && unsent_bytes() == 0 && !(session_ && session_->owes_answer())) return finish();
+    if (input_ended_ && !is_paused_ && unsent_bytes() == 0 && !(session_ && session_->owes_answer())) return finish();
     read();
+}
+
+std::function<void()> SocketConnection::pause_input() {
+    is_paused_ = true;
+    return [weak = weak_from_this()] {
+        const auto self = weak.lock();
+        if (!self || self->stage_ != Stage::open) return;
+        self->is_paused_ = false;
+        self->offer_input(/*even_none=*/true);
+    };
 }
 
 Buffer& SocketConnection::output() {
@@ -194,7 +205,7 @@ void SocketConnection::on_timer(error_code error) {
     timer_running_ = false;
     if (port_.services().now() < alarm_) return wait_for_alarm();
     if (stage_ == Stage::finishing && bytes_taken() != taken_at_alarm_) return await_last_bytes();
-    if (stage_ != Stage::open || !session_) return close();
+    if (stage_ != Stage::open || !session_ || is_paused_) return close();
     session_->on_alarm();
 }
 

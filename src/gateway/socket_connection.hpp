@@ -21,6 +21,7 @@ public:
     void close();
     void on_cluster_change();
     void on_cut_off();
+    [[nodiscard]] bool streams_to_person() const { return session_ && session_->streams_to_person(); }
     [[nodiscard]] bool is_idle() const;
 
     Buffer& output() override;
@@ -32,6 +33,7 @@ public:
     void abandon_commands() override;
     [[nodiscard]] bool is_all_acknowledged() override;
     void call_after(Duration pause, std::function<void()> function) override;
+    std::function<void()> pause_input() override;
     void hand_over(std::shared_ptr<Session> next) override;
     void finish() override;
 
@@ -50,7 +52,7 @@ private:
     void on_handshake(boost::system::error_code error);
     void read();
     void on_read(boost::system::error_code error, std::size_t count);
-    void offer_input();
+    void offer_input(bool even_none = false);
     void renew_spent_key();
     bool write_at_once();
     void on_written(boost::system::error_code error, std::size_t count);
@@ -79,6 +81,7 @@ private:
     std::uint64_t taken_at_alarm_ = 0;  // When a finishing connection last set one.
     Stage stage_ = Stage::open;
     bool over_limit_;
+    bool is_paused_ = false;
     bool reading_ = false;
     bool is_tls_read_spent_ = false;  // After our goodbye it can only report an end, even if more is coming.
     bool input_ended_ = false;

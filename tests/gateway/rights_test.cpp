@@ -4,6 +4,7 @@
 
 #include "gateway/http/routes.hpp"
 #include "speaker.hpp"
+#include "support/openid/provider.hpp"
 #include "tally.hpp"
 
 namespace tandem {
@@ -24,6 +25,9 @@ const std::map<char, std::string> kinds{
     {'b', R"("role":"send","consumer":"own","messages":["Say"])"},
 };
 constexpr char session = 'x';  // Of the first admin token.
+// A person in one of these groups must be let in just where the token of that kind is.
+const std::map<char, std::string> groups{
+    {'r', "r=read"}, {'s', "s=send"}, {'p', "p=send:tally/own"}, {'a', "a=admin:tally/own"}};
 constexpr std::string_view readers = "rsmx";
 constexpr std::string_view everybody = "rspamcdbx";
 
@@ -53,6 +57,7 @@ const std::vector<Row> rows{
     {"POST /v1/consumers/*/ack", "s", "", R"({"id":"none"})"},
     {"GET /v1/processes", readers, "", "", "pa"},
     {"GET /v1/states", readers, "/v1/states?prefix=tally/victim"},
+    {"POST /v1/query", readers, "", R"({"sql":"select _name from tally"})", "pa"},
     {"GET /v1/producers", readers},
     {"GET /v1/producers/*", readers, "", "", "pa"},
     {"GET /v1/producers/*", "rsmbx", "/v1/producers/victim?process=tally/victim"},
@@ -68,6 +73,8 @@ const std::vector<Row> rows{
     {"GET /v1/openapi.json", everybody},
     {"POST /v1/session", "rspamcdb"},
     {"DELETE /v1/session", "", "/v1/session?session=VICTIMS"},
+    {"GET /v1/caller", everybody},
+    {"GET /v1/login/provider", everybody},
     {"GET /v1/status", readers},
     {"GET /v1/history", readers},
     {"GET /metrics", readers},
@@ -101,6 +108,9 @@ const std::vector<Row> rows{
     {"POST /v1/tokens", ""},
     {"GET /v1/tokens", ""},
     {"DELETE /v1/tokens/*", ""},
+    {"PUT /v1/login", ""},
+    {"GET /v1/login", ""},
+    {"DELETE /v1/login", ""},
     {"POST /v1/boxes/*/wiped", ""},
     {"POST /v1/cuts", ""},
     {"POST /v1/cuts/*/stored", ""},
@@ -179,9 +189,7 @@ protected:
             method, target, tokens[kind], kind, timeline, body.size(), body);
     }
 
-    void check(const Row& row, char kind) {
-        SCOPED_TRACE(fmt::format("{} by kind {}", row.route, kind));
-        Socket socket = connect();
+    std::string status_of(const Row& row, char kind, Socket& socket) {
         std::string status;
         EXPECT_TRUE(support::eventually([&] {
             socket = connect();
@@ -189,6 +197,13 @@ protected:
             status = socket.through("\r\n\r\n").substr(9, 3);
             return status != "503" && status != "429";
         }));
+        return status;
+    }
+
+    void check(const Row& row, char kind) {
+        SCOPED_TRACE(fmt::format("{} by kind {}", row.route, kind));
+        Socket socket = connect();
+        const std::string status = status_of(row, kind, socket);
         if (row.let_in.find(kind) != std::string_view::npos) {
             EXPECT_THAT(status, Not(testing::AnyOf("401", "403")));
         } else if (status == "200" && row.shown_their_own.find(kind) != std::string_view::npos) {
@@ -217,6 +232,8 @@ protected:
         }
     }
 
+    void check_frames(std::string_view tried_kinds);
+
     const std::string position = "/v1/producers/victim/position";
     const std::string timeline = cluster.raising("victim", 0, 0).headers.at("Tandem-Timeline");
     const std::string victim = issue("victim", R"("role":"send")");
@@ -231,6 +248,89 @@ TEST_F(Rights, OnEveryRoute) {
 }
 
 TEST_F(Rights, OnEveryFrame) {
+    check_frames(everybody);
+}
+
+class SignedRights : public Rights {
+protected:
+    SignedRights() {
+        std::vector<std::string> words{"login", "set", "--issuer", provider.issuer(), "--audience", "tandem"};
+        for (const auto& [letter, role] : groups) words.insert(words.end(), {"--role", role});
+        words.insert(words.end(), {"--role", "boss=admin"});
+        EXPECT_EQ(cluster.tandem(words).status, 0);
+        // Each has the victim's name, which must gain them nothing.
+        for (const auto& [letter, role] : groups) tokens[letter] = provider.token_of(fmt::format("victim+{}", letter));
+        tokens[session] = insist({"POST", "/v1/session?bearer=true", "", showing(provider.token_of("victim+boss"))})
+                              .json()
+                              .at("token")
+                              .as_string();
+    }
+
+    // Each would be an admin's but for one flaw. They are listed by what their refusals say.
+    [[nodiscard]] std::vector<std::pair<std::string, std::string>> false_tokens() const {
+        const auto with = [&](const char* part, const char* name, const boost::json::value& value) {
+            return provider.mint("eve+boss", {{part, boost::json::object{{name, value}}}});
+        };
+        const std::string bosss = provider.token_of("eve+boss");
+        const std::string& readers_token = tokens.at('r');
+        const std::string unsigned_part = bosss.substr(0, bosss.rfind('.') + 1);
+        const support::OpenIdProvider foreign;
+        return {{"has expired", provider.mint("eve+boss", {{"seconds", -1}})},
+                {"no expiry", with("claims", "exp", nullptr)},
+                {"no number", with("claims", "exp", "99999999999")},
+                {"not valid yet", with("claims", "nbf", 99'999'999'999)},
+                {"signature is false", provider.mint("eve+boss", {{"forged", true}})},
+                {"signature is false", unsigned_part + readers_token.substr(readers_token.rfind('.') + 1)},
+                {"signature is false", unsigned_part},
+                {"signature is false", with("header", "alg", "PS256")},  // The key is for another.
+                {"algorithm", with("header", "alg", "none")},
+                {"algorithm", with("header", "alg", "HS256")},  // With the public key as its secret.
+                {"extension", with("header", "crit", boost::json::array{"b64"})},
+                {"issuer", foreign.token_of("eve+boss")},
+                {"has no key", foreign.mint("eve+boss", {{"claims", {{"iss", provider.issuer()}}}})},
+                {"issuer", with("claims", "iss", foreign.issuer().c_str())},
+                {"audience", with("claims", "aud", "payroll")},
+                {"audience", with("claims", "aud", nullptr)},
+                {"no subject", with("claims", "sub", nullptr)},
+                {"must be a name", with("claims", "preferred_username", "eve\nadmin")},
+                {"in no group", with("claims", "groups", boost::json::array{"Boss", "bos", 7})},
+                {"lacks the claim", with("claims", "groups", nullptr)}};
+    }
+
+    static constexpr std::string_view people = "rspax";
+    support::OpenIdProvider provider;
+};
+
+TEST_F(SignedRights, OnEveryRoute) {
+    for (const Row& row : rows) {
+        for (const char kind : people) check(row, kind);
+    }
+}
+
+TEST_F(SignedRights, OnEveryFrame) {
+    check_frames(people);
+}
+
+TEST_F(SignedRights, NoFalseTokenIsLetInAnywhere) {
+    constexpr char liar = 'f';
+    for (const auto& [why, token] : false_tokens()) {
+        SCOPED_TRACE(why);
+        const bool lacks_only_a_role = why == "in no group" || why == "lacks the claim";
+        tokens[liar] = token;
+        EXPECT_THAT(insist({"GET", "/v1/caller", "", showing(token)}), IsProblem(lacks_only_a_role ? 403 : 401, why));
+        for (const gateway::Route& route : gateway::all_routes()) {
+            if (!route.role) continue;
+            const std::string name = fmt::format("{} {}", std::string_view(to_string(route.method)), route.pattern);
+            const auto row = std::ranges::find(rows, name, &Row::route);
+            ASSERT_NE(row, rows.end()) << name;
+            Socket socket = connect();
+            EXPECT_EQ(status_of(*row, liar, socket), lacks_only_a_role ? "403" : "401") << name;
+        }
+        EXPECT_EQ(Speaker(connect(), token).next<to_client::Goodbye>().fault, to_client::Fault::unauthorized);
+    }
+}
+
+void Rights::check_frames(std::string_view tried_kinds) {
     using namespace from_client;
     const std::string add = encode_message(Add{1});
     const std::string add_nothing = encode_message(Add{0});
@@ -255,7 +355,7 @@ TEST_F(Rights, OnEveryFrame) {
     std::set<std::size_t> tried;
     for (const auto& [frame, let_in] : frames) {
         tried.insert(frame.index());
-        for (const char kind : everybody) {
+        for (const char kind : tried_kinds) {
             EXPECT_EQ(is_denied(kind, frame), let_in.find(kind) == std::string_view::npos)
                 << "frame " << frame.index() << " by kind " << kind;
         }

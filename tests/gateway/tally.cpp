@@ -1,5 +1,5 @@
 // Version 2 counts double and adds a field. Version 3 cannot read the state of either. Version 4 is version 1
-// without a field of Echo.
+// without a field of Echo. Version 5 tells whoever sends a Say their name.
 #include "tally.hpp"
 
 #include <stdexcept>
@@ -38,6 +38,9 @@ struct Tally {
     }
     static void on(tandem::Context& ctx, const Say& say) {
         for (std::uint32_t line = 0; line < say.count; ++line) ctx.emit(Line{std::string(say.bytes, 'x')});
+#if TALLY_VERSION == 5
+        ctx.reply(Line{std::string(ctx.caller())});
+#endif
     }
     static void on(tandem::Context& ctx, const Echo& echo) {
         ctx.reply(Line{std::string(echo.bytes, 'x')});

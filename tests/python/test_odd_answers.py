@@ -31,11 +31,14 @@ class OddAnswers(unittest.TestCase):
         self.accepted = accepted
         versions: list[str | None] = []
         self.versions = versions
+        bearers: list[str] = []
+        self.bearers = bearers
 
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self) -> None:
                 histories.append(self.headers["Tandem-History"])
                 accepted.append(self.headers["Accept"])
+                bearers.append(self.headers["Authorization"])
                 versions.append(self.headers["If-Match"])
                 self.wfile.write(serve(self.rfile.read(int(self.headers["Content-Length"] or 0))))
 
@@ -53,6 +56,21 @@ class OddAnswers(unittest.TestCase):
                                patience=patience, heartbeat=heartbeat, silence=silence)
         self.addCleanup(client.close)
         return client
+
+    def test_asks_for_its_token_before_each_request_and_again_if_that_fails(self) -> None:
+        tokens = ["first", None, "second"]
+
+        def renewed() -> str:
+            if (token := tokens.pop(0)) is None:
+                raise RuntimeError("the provider is away")
+            return token
+
+        endpoint = self.listen(lambda _: answer(b'{"status":"saved"}\n'))
+        client = tandem.Client({"endpoints": [endpoint]}, token=renewed, heartbeat=60, silence=600)
+        self.addCleanup(client.close)
+        client.send("a/b", "Add")
+        client.send("a/b", "Add")
+        self.assertEqual(self.bearers, ["Bearer first", "Bearer second"])
 
     def test_leaves_a_silent_zone_in_one_move(self) -> None:
         """The first four boxes that are called on are the zone."""

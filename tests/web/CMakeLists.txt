@@ -8,7 +8,7 @@ foreach(test IN LISTS tests)
 endforeach()
 add_custom_target(web_scripts DEPENDS ${scripts})
 
-tandem_test(web tandem_test_cluster CORES 4)
+tandem_test(web tandem_openid_provider tandem_test_cluster CORES 4)
 add_dependencies(web_test web_scripts tally bank)
 tandem_give_strings(web_test SCRIPTS="${CMAKE_CURRENT_BINARY_DIR}" TALLY_MODULE="$<TARGET_FILE:tally>"
                              BANK="$<TARGET_FILE:bank>")

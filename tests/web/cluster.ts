@@ -19,7 +19,12 @@ export interface Types {
     };
 }
 
-export const { token, boxes } = JSON.parse(readFileSync(0, "utf8")) as { token: string; boxes: Box[] };
+export const { token, boxes, steering } = JSON.parse(readFileSync(0, "utf8")) as {
+    token: string;
+    boxes: Box[];
+    /** The URL that steers its OpenID provider, if it has one. */
+    steering?: string;
+};
 export const endpoints = boxes.map((box) => box.endpoint);
 
 export function boxNamed(name: string | undefined): Box {

@@ -1,6 +1,7 @@
 // Runs each TypeScript test file under Node, with a real cluster if it needs one.
 #include <gmock/gmock.h>
 
+#include "support/openid/provider.hpp"
 #include "support/test_cluster.hpp"
 
 namespace tandem::support {
@@ -14,7 +15,7 @@ void run_script(const std::string& name, const std::string& input = "") {
     EXPECT_THAT(outcome.out, testing::ContainsRegex(" pass [1-9]"));
 }
 
-void run_script_on(const LocalCluster& cluster, const std::string& name) {
+void run_script_on(const LocalCluster& cluster, const std::string& name, boost::json::object given = {}) {
     boost::json::array boxes;
     for (const BoxId box : cluster.boxes()) {
         boxes.push_back({{"name", cluster.name(box)},
@@ -22,8 +23,8 @@ void run_script_on(const LocalCluster& cluster, const std::string& name) {
                          {"group", cluster.pid(box)},
                          {"certificate", cluster.config(box).keys.certificate}});
     }
-    run_script(name,
-               boost::json::serialize(boost::json::object{{"token", cluster.cluster_file().token}, {"boxes", boxes}}));
+    given.insert({{"token", cluster.cluster_file().token}, {"boxes", boxes}});
+    run_script(name, boost::json::serialize(given));
 }
 
 void run_script_on_cluster(const std::string& name) {
@@ -64,6 +65,16 @@ TEST(Dashboard, WorksOutRatesAndVerdicts) {
 
 TEST(Dashboard, WatchesARealClusterInChromium) {
     run_script_on_cluster("dashboard");
+}
+
+TEST(Dashboard, SignsOnThroughARealProvider) {
+    const TestCluster cluster({.module = TALLY_MODULE, .boxes = 3});
+    const OpenIdProvider provider(cluster.cluster_file().endpoints);
+    ASSERT_EQ(
+        cluster.tandem({"login", "set", "--issuer", provider.issuer(), "--audience", "tandem", "--role", "ops=send"})
+            .status,
+        0);
+    run_script_on(cluster, "sign_on", {{"steering", provider.steering_url()}});
 }
 
 // "127.2" is loopback to the resolver, but a host name to Tandem, which therefore serves clients over TLS.

@@ -17,6 +17,7 @@ from ._errors import TandemError, error_of_status, error_of_stranger
 from ._pulse import LONGEST_GRACE, Pings, Pulse
 
 Result = TypeVar("Result")
+Token = str | Callable[[], str]
 
 _LONGEST_SILENCE = 12.0  # A box answers within 10 s even if the shard does not.
 _SLOWEST_UPLOAD = 50_000  # Bytes a second. Giving up on a slow upload would only fill the link again.
@@ -67,13 +68,19 @@ def _endpoint_of(url: str, tls: ssl.SSLContext | None) -> Endpoint:
     return Endpoint(url, parts.hostname, parts.port or (443 if is_secure else 80), tls if is_secure else None)
 
 
+def checked_token(token: object) -> str:
+    if not isinstance(token, str) or not re.fullmatch("[!-~]+", token):
+        raise TandemError("denied", "a token is one word of printable ASCII")
+    return token
+
+
 def pause_after(failures: int) -> float:
     """None at first, because another box will probably serve at once."""
     return 0 if failures < 2 else min(1, 0.01 * (1 << min(failures, 7))) * random.uniform(0.5, 1)
 
 
 class Boxes:
-    def __init__(self, endpoints: list[Endpoint], token: str, timing: Timing) -> None:
+    def __init__(self, endpoints: list[Endpoint], token: Token, timing: Timing) -> None:
         self.timing = timing
         self.pid = os.getpid()
         self.closed = threading.Event()
@@ -155,7 +162,7 @@ class Boxes:
     def headers(self, is_stream: bool) -> Mapping[str, str]:
         """A stream tells of the history only if its request has that header."""
         history = {_HISTORY: str(self._history)} if self._history or is_stream else {}
-        return {"Authorization": f"Bearer {self._token}"} | history
+        return {"Authorization": f"Bearer {self._present_token()}"} | history
 
     def note_history(self, seen: str | None) -> None:
         if seen:
@@ -179,6 +186,15 @@ class Boxes:
                 if len(self._idle[endpoint]) < _MOST_IDLE_CONNECTIONS and not self.closed.is_set():
                     return self._idle[endpoint].append(connection)
         connection.close()
+
+    def _present_token(self) -> str:
+        if isinstance(self._token, str):
+            return self._token
+        try:
+            token = self._token()
+        except Exception as error:  # Its provider may be back in time.
+            raise TandemError("unavailable", f"no token: {error!r}") from error
+        return checked_token(token)
 
     def _is_serving(self, endpoint: Endpoint) -> bool:
         def watch(quiet: float) -> float:
@@ -272,10 +288,10 @@ class Exchange:
             boxes.check_open()
             return pulse.watch(quiet)
 
-        self._connection = boxes.connect(self._endpoint, watch)
-        self.has_left = True
         method, path, body, accept, version = self._request
         headers = {**boxes.headers(is_stream), "Accept": accept} | ({"If-Match": version} if version else {})
+        self._connection = boxes.connect(self._endpoint, watch)
+        self.has_left = True
         response = self._response = self._connection.request(method, path, headers, body)
         boxes.note_history(response.getheader(_HISTORY))
         if version and response.status == 412 and (present := response.getheader("ETag")):

@@ -1,11 +1,10 @@
 """The calls that a program makes."""
 import json
 import os
-import re
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, Literal, overload
 
-from ._boxes import Boxes, Request, Timing, endpoints_of
+from ._boxes import Boxes, Request, Timing, Token, checked_token, endpoints_of
 from ._consumer import Consumer
 from ._errors import SendManyError, TandemError
 from ._follower import Follower, Position, Record
@@ -34,16 +33,20 @@ class Client:
     After a fork, the child's copy starts afresh, with its own producer and connections.
     """
 
-    def __init__(self, access: str | os.PathLike[str] | Mapping[str, Any], *, token: str | None = None,
+    def __init__(self, access: str | os.PathLike[str] | Mapping[str, Any], *, token: Token | None = None,
                  heartbeat: float = 0.03, silence: float = 1, patience: float = 30, window: int = 20_000) -> None:
-        """`access` is the path of cluster.json, or its contents. Times are in seconds."""
+        """`access` is the path of cluster.json, or its contents. Times are in seconds.
+
+        For tokens that expire, `token` is a function. Any thread may call it, before each request, so it should keep
+        a token and renew that well before its end.
+        """
         for name, value in dict(heartbeat=heartbeat, silence=silence, patience=patience, window=window).items():
             if not isinstance(value, (int, float)) or not value > 0:
                 raise TandemError("refused", f"{name}: expected a number above zero")
         access = _load(access)
         token = access["token"] if token is None else token
-        if not isinstance(token, str) or not re.fullmatch("[!-~]+", token):
-            raise TandemError("denied", "a token is one word of printable ASCII")
+        if not callable(token):
+            token = checked_token(token)
         self._settings = endpoints_of(access["endpoints"], access["ca"]), token, Timing(heartbeat, silence, patience)
         self._window = window
         self._start()

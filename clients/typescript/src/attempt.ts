@@ -3,6 +3,7 @@ import { errorOfStatus, errorOfStranger, type TandemError } from "./error.js";
 import { historyHeader, type History } from "./history.js";
 import type { Link } from "./link.js";
 import type { Pulse } from "./pulse.js";
+import { checkedToken, type Token } from "./token.js";
 
 const mostVersionsTried = 8;
 
@@ -34,7 +35,7 @@ export class Attempt {
     /** `limitMs` says how long a step that sends so many characters may take. Its answer can grow meanwhile. */
     constructor(
         readonly endpoint: string,
-        private readonly token: string,
+        private readonly token: Token,
         private readonly limitMs: (chars: number, failures: number) => number,
         readonly pulse: Pulse,
         private readonly link: Link,
@@ -74,12 +75,13 @@ export class Attempt {
     private async start(path: string, body?: string, manner: Manner = {}, tries = 1): Promise<Response> {
         const { method, accept = "*/*", isStream = false, version } = manner;
         const condition: Record<string, string> = version ? { "If-Match": version } : {};
+        const token = typeof this.token === "string" ? this.token : checkedToken(await this.token());
         const began = performance.now();
         const chars = body?.length ?? 0;
         const request = fetch(this.endpoint + path, {
             method: method ?? (body === undefined ? "GET" : "POST"),
             headers: {
-                Authorization: `Bearer ${this.token}`,
+                Authorization: `Bearer ${token}`,
                 Accept: accept,
                 ...this.history.headers(isStream),
                 ...condition,

@@ -4,6 +4,7 @@ import { TandemError } from "./error.js";
 import { History } from "./history.js";
 import { Link } from "./link.js";
 import { Pulse } from "./pulse.js";
+import { checkedToken, type Token } from "./token.js";
 
 export interface Timing {
     /** A box that has been quiet for this long is pinged, and left soon after if only another box answers. */
@@ -43,10 +44,10 @@ export class Boxes {
 
     constructor(
         endpoints: readonly string[],
-        private readonly token: string,
+        private readonly token: Token,
         readonly timing: Timing,
     ) {
-        if (!/^[!-~]+$/.test(token)) throw new TandemError("denied", "a token is one word of printable ASCII");
+        if (typeof token !== "function") checkedToken(token);
         this.setEndpoints(endpoints);
         this.current = this.endpoints[Math.floor(Math.random() * endpoints.length)] ?? "";
     }

@@ -1,5 +1,6 @@
 // A client for browsers and Node. Each input is applied once and in order for its process, and each record is seen
 // once, whichever boxes fail. Every failure is a TandemError.
+import type { Token } from "./token.js";
 import { Boxes, type Timing } from "./boxes.js";
 import { type ConsumeOptions, Consumer } from "./consumer.js";
 import { TandemError } from "./error.js";
@@ -23,7 +24,7 @@ import type {
 /** The contents of cluster.json will do. */
 export interface Access {
     endpoints: readonly string[];
-    token: string;
+    token: Token;
 }
 
 export interface ClientOptions extends Partial<Timing> {

@@ -5,3 +5,4 @@ export { parseJson, stringifyJson } from "./json.js";
 export type { QueryOptions } from "./query.js";
 export type { ScannedMail, ScannedState, ScanOptions } from "./scan.js";
 export * from "./types.js";
+export type { Token } from "./token.js";

@@ -23,7 +23,7 @@ using boost::system::error_code;
 class Connection::Exchange {
 public:
     Exchange(const ClusterFile& cluster, const std::string& endpoint, Instant deadline)
-        : endpoint_(endpoint), token_(cluster.token) {
+        : endpoint_(endpoint), token_(cluster.token), token_source_(cluster.token_source) {
         client::Target target = client::targets_of({.endpoints = {endpoint}, .ca = cluster.ca}).front();
         authority_ = boost::urls::parse_uri(endpoint)->encoded_host_and_port();
         std::string failure;
@@ -40,6 +40,7 @@ public:
         http::request<http::string_body> message(http::string_to_verb(request.method), request.target, 11,
                                                  request.body);
         message.set(http::field::host, authority_);
+        if (token_source_) token_ = (*token_source_)();
         if (!token_.empty()) message.set(http::field::authorization, "Bearer " + token_);
         if (!request.body.empty()) message.set(http::field::content_type, "application/json");
         for (const auto& [name, value] : request.headers) message.set(name, value);
@@ -115,6 +116,7 @@ private:
 
     std::string endpoint_;
     std::string token_;
+    std::shared_ptr<const TokenSource> token_source_;
     std::string authority_;
     std::unique_ptr<client::Socket> socket_;
     Buffer unread_;

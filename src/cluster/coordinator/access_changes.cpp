@@ -29,6 +29,8 @@ Refusal make(Map& map, const AddToken& add) {
         return fmt::format("a token needs a name, and its name and prefix may have {} bytes at most", longest_text);
     }
     if (token.role > TokenRole::admin) return "a token's role is read, send or admin";
+    if (map.login() != nullptr && token.name.starts_with(person_mark))
+        return fmt::format("names that begin with \"{}\" are those of people who sign on", person_mark);
     if (std::ranges::count(map.tokens, token) > 0) return std::nullopt;  // A repeat, with the same secret.
     if (std::ranges::count(map.tokens, token.name, &Token::name) > 0) {
         return fmt::format("there is already a token named {}; revoke it first", token.name);

@@ -206,7 +206,7 @@ Refusal make(Map& map, const change::CaughtUp& caught_up) {
     return std::nullopt;
 }
 
-// Empty unless the change makes or revokes a token.
+// Empty unless the change makes or revokes a token. All people's tokens count as one.
 std::optional<std::string_view> token_named_by(const change::Any& change) {
     using Name = std::optional<std::string_view>;
     return std::visit(wire::Overloaded{
@@ -218,6 +218,8 @@ std::optional<std::string_view> token_named_by(const change::Any& change) {
                           [](const change::RevokeToken& revoke) { return Name(revoke.name); },
                           [](const change::RevokeAdmin& revoke) { return Name(revoke.name); },
                           [](const change::RevokeFirstToken& first) { return Name(first.revoke.name); },
+                          [](const change::SetLogin& /*set*/) { return Name(person_mark); },
+                          [](const change::RemoveLogin& /*remove*/) { return Name(person_mark); },
                           [](const auto& /*other*/) { return Name(); },
                       },
                       change);
@@ -260,7 +262,8 @@ bool is_a_majority(const Map& map, const std::vector<BoxId>& boxes) {
 }
 
 bool concerns_access(const change::Any& change) {
-    return token_named_by(change) || std::holds_alternative<change::EndSession>(change);
+    return token_named_by(change) || std::holds_alternative<change::EndSession>(change) ||
+           std::holds_alternative<change::EndPersonsSession>(change);
 }
 
 std::optional<std::string> check_limits(const ServicePlace& place) {

@@ -196,11 +196,29 @@ struct AddTokenWithShare {
     TokenShare share;
 };
 
-using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy,
-                         SplitShards, Upgrade, Purge, CaughtUp, PurgeProcess, Release, RevokeAdmin, EndSession,
-                         SetSpares, SetService, RemoveService, AddLimitedToken, AdvanceRestore, AddSeededToken,
-                         RevokeFirstToken, ListKeyHolder, TurnDeployBack, RenewPassSalt, PurgeProcessWithRemains,
-                         AddTokenAs, GuardName, ListBackupPlace, NoteExposure, KeepIdsAbove, AddTokenWithShare>;
+// Sets the provider of signed tokens, or replaces all that was said of it. These four are from `since::sign_on` on.
+struct SetLogin {
+    Login login;  // Its versions and the ids of its roles are filled in.
+};
+
+struct RemoveLogin {};
+
+// Refused unless its `noted_in` is still the map's, so that a late answer of the provider undoes no later one.
+struct NoteProvider {
+    Provider provider;
+};
+
+struct EndPersonsSession {
+    EndedPersonsSession session;
+    WallTime now;
+};
+
+using Any =
+    std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy, SplitShards,
+                 Upgrade, Purge, CaughtUp, PurgeProcess, Release, RevokeAdmin, EndSession, SetSpares, SetService,
+                 RemoveService, AddLimitedToken, AdvanceRestore, AddSeededToken, RevokeFirstToken, ListKeyHolder,
+                 TurnDeployBack, RenewPassSalt, PurgeProcessWithRemains, AddTokenAs, GuardName, ListBackupPlace,
+                 NoteExposure, KeepIdsAbove, AddTokenWithShare, SetLogin, RemoveLogin, NoteProvider, EndPersonsSession>;
 
 }  // namespace change
 

@@ -28,6 +28,12 @@ Refusal make(Map& map, const RevokeFirstToken& first);
 Refusal make(Map& map, const RenewPassSalt& renew);
 Refusal make(Map& map, const EndSession& end);
 
+// In login_changes.cpp.
+Refusal make(Map& map, const SetLogin& set);
+Refusal make(Map& map, const RemoveLogin& remove);
+Refusal make(Map& map, const NoteProvider& note);
+Refusal make(Map& map, const EndPersonsSession& end);
+
 // In deploy_changes.cpp.
 Refusal make(Map& map, const BeginDeploy& begin);
 Refusal make(Map& map, const EndDeploy& end);

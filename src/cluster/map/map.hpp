@@ -10,6 +10,7 @@
 
 #include "base/version.hpp"
 #include "base/wire.hpp"
+#include "cluster/map/login.hpp"
 #include "cluster/map/revocations.hpp"
 #include "cluster/map/service_place.hpp"
 #include "cluster/map/shard_plan.hpp"
@@ -71,8 +72,6 @@ struct Modules {
     std::uint64_t began = 0;         // The version in which the latest deploy began.
     friend bool operator==(const Modules&, const Modules&) = default;
 };
-
-enum class TokenRole : std::uint8_t { read, send, admin };
 
 struct Token {
     std::string name;
@@ -183,6 +182,7 @@ struct MapOfProtocol11 {
     std::uint64_t lost_in = 0;     // The version that last drew a branch for a loss.
     std::uint64_t ids_above = 0;   // By an operator's word, later plain ids exceed this.
     std::vector<TokenShare> token_shares;
+    std::optional<Login> login;
     friend bool operator==(const MapOfProtocol11&, const MapOfProtocol11&) = default;
 };
 
@@ -289,6 +289,11 @@ struct Map {
     [[nodiscard]] MapOfProtocol10& since_10() { return later.since_9.since_10; }
     [[nodiscard]] const MapOfProtocol11& since_11() const { return since_10().since_11; }
     [[nodiscard]] MapOfProtocol11& since_11() { return since_10().since_11; }
+    // Null if none is set.
+    [[nodiscard]] const Login* login() const {
+        const std::optional<Login>& set = since_11().login;
+        return set ? &*set : nullptr;
+    }
     // From this epoch on, the shard may give out the numbers of records that readers have seen in another history.
     [[nodiscard]] Epoch numbers_again_from(ShardId shard) const {
         const std::vector<Epoch>& on_copies = since_10().epochs_on_copies;

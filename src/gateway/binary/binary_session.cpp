@@ -47,12 +47,15 @@ public:
 
     void on_input(Buffer& input) override {
         try {
+            end_pause();
             if (!opened_ && !take_preamble(input)) return;
             on_cluster_change();  // The token may have been revoked since this thread last looked.
             while (!leaving_ && take_batch(input)) {
             }
             if (!leaving_) await_rest_of_batch(input.view());
             if (token_ && !input.empty()) note_use();  // On a slow link one batch can take seconds.
+        } catch (const Unsettled& question) {
+            services_.people.settle(question, pause());  // Only a Hello can be, so its batch has had no effect.
         } catch (const Refusal& refusal) {
             leave(fault_of(refusal), refusal.what());
         }
@@ -91,10 +94,13 @@ public:
     void on_cluster_change() override {
         if (!token_) return;
         if (!services_.is_serving()) return leave(Fault::unknown, not_serving);
-        if (services_.access.is_revoked(*token_)) leave(Fault::unauthorized, services_.access.why_revoked(*token_));
+        // A person's client is not turned away, so that it returns at once with a renewed token.
+        if (services_.access.is_revoked(*token_))
+            leave(token_->person ? Fault::busy : Fault::unauthorized, services_.access.why_revoked(*token_));
         tell_outlook();
     }
 
+    [[nodiscard]] bool streams_to_person() const override { return token_ && token_->person; }
     [[nodiscard]] bool is_idle() const override { return !token_; }
 
     [[nodiscard]] bool is_full() const override {
@@ -246,8 +252,14 @@ private:
         };
         if (is_call && !std::is_same_v<Frame, from_client::Unsubscribe>) note_use();
         try {
-            if (token_) require_access(*token_, need_of(frame));
+            if (token_) {
+                const Need need = need_of(frame);
+                if (token_->person) fit_to_need(*token_, need, processes_named_by(frame));
+                require_access(*token_, need);
+            }
             on_frame(frame);
+        } catch (const Unsettled&) {
+            throw;
         } catch (const Refusal& refusal) {
             ++services_.figures->refusals;
             if constexpr (requires { frame.id; }) {

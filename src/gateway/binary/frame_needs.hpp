@@ -43,4 +43,10 @@ Need need_of(const OneOfFrames<from_client::Hello, from_client::Describe, from_c
     return {TokenRole::read, Object::nothing};
 }
 
+// A name or a prefix, for `fit_to_need`.
+std::string_view processes_named_by(const auto& frame) {
+    const Need need = need_of(frame);
+    return need.object == Object::consumer ? "" : need.name.value_or("");
+}
+
 }  // namespace tandem::gateway

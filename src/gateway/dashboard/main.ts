@@ -13,7 +13,7 @@ import { Rates } from "./rates.js";
 import { repeat, restartable } from "./repeat.js";
 import { rememberSettings } from "./settings.js";
 import { showBusiestShards } from "./shards.js";
-import { type Credentials, keep, offerSignIn, showSignedIn, signOut } from "./sign_in.js";
+import { type Credentials, keep, offerSignIn, onDenied, showSignedIn } from "./sign_in.js";
 import { showLateAnswer, showNoAnswer, showVerdict, verdictOf } from "./verdict.js";
 
 const statusPauseMs = 900;
@@ -36,7 +36,7 @@ function latestErasure({ latest_erasure, boxes }: Status): number {
 }
 
 /** Only a refusal of the token signs out. Trouble in the cluster is when the page is needed most. */
-function watchCluster({ token, endpoints }: Credentials, signal: AbortSignal): void {
+function watchCluster(credentials: Credentials, signal: AbortSignal): void {
     const rates = new Rates();
     const history = new HistoryView();
     const parked = new ParkedView();
@@ -67,12 +67,12 @@ function watchCluster({ token, endpoints }: Credentials, signal: AbortSignal): v
             showBoxesAsUnknown(last);
         }, lateAfterMs);
         try {
-            client ??= new Client({ endpoints: [location.origin], token }, { patienceMs });
-            client.setEndpoints(endpoints);
+            client ??= new Client({ endpoints: [location.origin], token: () => credentials.token }, { patienceMs });
+            client.setEndpoints(credentials.endpoints);
             last = await client.status();
             signal.throwIfAborted();
             answeredAt = performance.now();
-            endpoints = endpointsOf(last);
+            credentials.endpoints = endpointsOf(last);
             rates.add(last);
             erasedThrough = Math.max(erasedThrough, latestErasure(last));
             void history.refresh(client, last.now_ms, signal);
@@ -82,7 +82,7 @@ function watchCluster({ token, endpoints }: Credentials, signal: AbortSignal): v
         } catch (error) {
             if (signal.aborted) return;
             if (!client || (error instanceof TandemError && error.kind === "denied")) {
-                signOut(`${isShown ? "Signed out" : "Not signed in"}: ${messageOf(error)}`);
+                await onDenied(credentials, `${isShown ? "Signed out" : "Not signed in"}: ${messageOf(error)}`, signal);
                 return;
             }
             showSilence(messageOf(error));
@@ -90,7 +90,7 @@ function watchCluster({ token, endpoints }: Credentials, signal: AbortSignal): v
             clearInterval(overdue);
             clearTimeout(late);
         }
-        keep({ token, endpoints });
+        keep(credentials);
         if (isShown) return;
         isShown = true;
         showSignedIn(true);

@@ -27,6 +27,7 @@ public:
     void on_alarm() final;
     void before_write() final;
     void on_cluster_change() final;
+    [[nodiscard]] bool streams_to_person() const final { return token_.person != nullptr; }
 
 protected:
     // Once, and only if the box is serving.
@@ -45,7 +46,7 @@ protected:
     [[nodiscard]] bool has_ended() const { return ended_; }
     [[nodiscard]] bool is_behind() const { return reader_is_behind(events_.size()); }
     [[nodiscard]] Services& services() const { return services_; }
-    [[nodiscard]] const Token& token() const { return token_; }
+    [[nodiscard]] const Grant& token() const { return token_; }
 
 private:
     void begin();

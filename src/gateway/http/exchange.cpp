@@ -94,10 +94,7 @@ std::string Exchange::process() const {
 }
 
 std::string Exchange::prefix() const {
-    std::string prefix = target.text("prefix").value_or("");
-    if (token.prefix.starts_with(prefix)) prefix = token.prefix;
-    require_reach(token, prefix);
-    return prefix;
+    return narrowed_to_reach(token, target.text("prefix").value_or(""));
 }
 
 void Exchange::ask(std::string_view process, const request::Any& request,

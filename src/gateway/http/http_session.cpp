@@ -33,11 +33,11 @@ public:
 
     void on_input(Buffer& input) override {
         try {
-            while (!input.empty() && stage_ < Stage::answering && parse(input)) {
-                if (stage_ == Stage::headers && parser_->is_header_done()) on_headers();
-                if (stage_ == Stage::body && parser_->is_done()) handle();
-            }
+            if (end_pause()) act_on_parsed();
+            while (!input.empty() && stage_ < Stage::answering && parse(input)) act_on_parsed();
         } catch (const CannotJudge& refusal) {
+            const auto* const question = dynamic_cast<const Unsettled*>(&refusal);
+            if (question != nullptr && stage_ == Stage::headers) return services_.people.settle(*question, pause());
             if (!is_resumable_stream()) return refuse(refusal);
             // A browser gives up on a stream for good at any status but 200. With no blank line, it keeps its position.
             respond({.body = fmt::format(": {}\nretry: 500\n", refusal.what()), .content_type = "text/event-stream"});
@@ -122,6 +122,11 @@ private:
     HttpConsent& http_consent() {
         if (!consent_) consent_ = std::make_shared<HttpConsent>(connection(), parser_->get()[http::field::if_match]);
         return *consent_;
+    }
+
+    void act_on_parsed() {
+        if (stage_ == Stage::headers && parser_->is_header_done()) on_headers();
+        if (stage_ == Stage::body && parser_->is_done()) handle();
     }
 
     // False if it needs more input.
@@ -218,8 +223,10 @@ private:
         return access.authenticate(SessionPass{std::string(cookie), *key}, judging);
     }
 
-    void authorize() const {
-        require_access(token_, need_of(*route_, target_));
+    void authorize() {
+        const Need need = need_of(*route_, target_);
+        if (token_.person) fit_to_need(token_, need, processes_named_by(*route_, target_));
+        require_access(token_, need);
         if (!target_.text(session_parameter)) return target_.allow_only(route_->parameters);
         target_.allow_only(fmt::format("{} {}", route_->parameters, session_parameter));
     }

@@ -6,10 +6,11 @@ namespace tandem::gateway {
 
 namespace json = boost::json;
 
-void make_change(const Exchange& exchange, const change::Any& change, std::function<json::object(const Map&)> answer,
-                 std::function<void()> go_on) {
-    const auto on_result = [reply = exchange.reply, answer = std::move(answer),
-                            go_on = std::move(go_on)](const ChangeResult& result) {
+namespace {
+
+auto answerer_of_change(Reply reply, std::function<json::object(const Map&)> answer, std::function<void()> go_on) {
+    return [reply = std::move(reply), answer = std::move(answer),
+            go_on = std::move(go_on)](const ChangeResult& result) {
         if (result.kind == ChangeResult::Kind::made)
             return go_on ? go_on() : reply.json(json::serialize(answer(*result.map)));
         if (result.is_pending()) {
@@ -23,7 +24,21 @@ void make_change(const Exchange& exchange, const change::Any& change, std::funct
         const bool refused = result.kind == ChangeResult::Kind::refused;
         reply.problem(refused ? Status::conflict : Status::service_unavailable, result.detail);
     };
-    exchange.services.change_with_consent(change, on_result, exchange.reply.consent(), !exchange.token.is_first_token);
+}
+
+}  // namespace
+
+ChangeMaker change_maker(const Exchange& exchange) {
+    return [&services = exchange.services, reply = exchange.reply, consent = exchange.reply.consent(),
+            needs_majority = !exchange.token.is_first_token](const change::Any& change, auto answer, auto go_on) {
+        services.change_with_consent(change, answerer_of_change(reply, std::move(answer), std::move(go_on)), consent,
+                                     needs_majority);
+    };
+}
+
+void make_change(const Exchange& exchange, const change::Any& change, std::function<json::object(const Map&)> answer,
+                 std::function<void()> go_on) {
+    change_maker(exchange)(change, std::move(answer), std::move(go_on));
 }
 
 void make_change(const Exchange& exchange, const change::Any& change, const char* done, std::function<void()> go_on) {

@@ -11,6 +11,10 @@ namespace tandem::gateway {
 // If there is a `go_on`, it is called once the change is made, and answers instead.
 void make_change(const Exchange& exchange, const change::Any& change,
                  std::function<boost::json::object(const Map&)> answer, std::function<void()> go_on = {});
+// The same, for a handler that makes its change in a later turn.
+using ChangeMaker =
+    std::function<void(const change::Any&, std::function<boost::json::object(const Map&)>, std::function<void()>)>;
+ChangeMaker change_maker(const Exchange& exchange);
 // The answer is {"status":DONE}.
 void make_change(const Exchange& exchange, const change::Any& change, const char* done,
                  std::function<void()> go_on = {});

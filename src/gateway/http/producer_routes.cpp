@@ -188,7 +188,7 @@ void get_producer(Exchange& exchange) {
     const std::optional<std::string> prefix = exchange.target.text("prefix");
     if (process && prefix) throw Refusal("give either process or prefix, not both");
     if (!process) {
-        const std::string wanted = prefix.value_or(exchange.token.prefix);
+        const std::string wanted = prefix ? *prefix : exchange.prefix();
         require_reach(exchange.token, wanted);
         return std::make_shared<NumbersListing>(exchange, wanted)->start();
     }

@@ -89,9 +89,8 @@ private:
     }
 
     void run(query::Query query) {
-        if (token_.prefix.starts_with(query.plan.prefix)) query.plan.prefix = token_.prefix;
         try {
-            require_reach(token_, query.plan.prefix);
+            query.plan.prefix = narrowed_to_reach(token_, query.plan.prefix);
         } catch (const Refusal& refusal) {
             return give_up(refusal.what(), refusal.status());
         }

@@ -65,6 +65,8 @@ constexpr auto routes = std::to_array<Route>({
     {verb::get, "/v1/openapi.json", get_openapi, read, nothing},
     even_in_an_outage({verb::post, "/v1/session", post_session, read, nothing, "bearer"}),
     of_the_map({verb::delete_, "/v1/session", end_session, read, nothing}),
+    even_out_of_touch({verb::get, "/v1/login/provider", get_sign_in, anyone, nothing}),
+    even_in_an_outage({verb::get, "/v1/caller", get_caller, read, nothing}),
 
     even_in_an_outage({verb::get, "/v1/status", get_status, read, cluster}),
     even_in_an_outage({verb::get, "/v1/history", get_history, read, cluster, "since_ms"}),
@@ -101,6 +103,9 @@ constexpr auto routes = std::to_array<Route>({
     of_the_map(versioned({verb::post, "/v1/tokens", add_token, admin, cluster})),
     of_the_map({verb::get, "/v1/tokens", list_tokens, admin, cluster}),
     of_the_map(versioned({verb::delete_, "/v1/tokens/*", revoke_token, admin, cluster})),
+    of_the_map(versioned({verb::put, "/v1/login", set_login, admin, cluster})),
+    of_the_map({verb::get, "/v1/login", get_login, admin, cluster}),
+    of_the_map(versioned({verb::delete_, "/v1/login", remove_login, admin, cluster})),
 
     {verb::post, "/v1/cuts", post_cut, admin, cluster, "follows owner"},
     {verb::post, "/v1/cuts/*/stored", note_stored_cut, admin, cluster, "taken_ms every_ms"},
@@ -149,6 +154,11 @@ Need need_of(const Route& route, const Target& target) {
     // Without a process, it lists every process that the producer has sent to.
     if (route.handle == get_producer && !target.text("process")) need.object = processes;
     return need;
+}
+
+std::string processes_named_by(const Route& route, const Target& target) {
+    if (route.pattern.starts_with("/v1/processes/")) return target.segments().at(2) + '/' + target.segments().at(3);
+    return target.text("prefix").value_or("");
 }
 
 std::string methods_for(const Target& target) {

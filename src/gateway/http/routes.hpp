@@ -27,6 +27,8 @@ const Route* find_route(boost::beast::http::verb method, const Target& target);
 std::span<const Route> all_routes();
 // For a route that has a role.
 Need need_of(const Route& route, const Target& target);
+// The name or the prefix that the request is about, or nothing.
+std::string processes_named_by(const Route& route, const Target& target);
 // For an Allow header. Empty if no route has that path.
 std::string methods_for(const Target& target);
 
@@ -131,5 +133,10 @@ void post_recover(Exchange& exchange);
 void add_token(Exchange& exchange);
 void list_tokens(Exchange& exchange);
 void revoke_token(Exchange& exchange);
+void set_login(Exchange& exchange);
+void get_login(Exchange& exchange);
+void remove_login(Exchange& exchange);
+void get_sign_in(Exchange& exchange);
+void get_caller(Exchange& exchange);
 
 }  // namespace tandem::gateway

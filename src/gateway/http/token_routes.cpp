@@ -179,7 +179,7 @@ void post_session(Exchange& exchange) {
     // The new one would outlast the end of the first.
     if (exchange.token.session) throw Refusal("a session cannot begin another: show the token", Status::forbidden);
     const Access& access = exchange.services.access;
-    const SessionPass pass = access.pass_for(exchange.token);
+    const SessionPass pass = access.pass_for(exchange.token, exchange.token.person.get());
     json::object begun{{session_parameter, pass.key}};
     if (exchange.target.flag("bearer").value_or(false)) {
         if (const std::optional<std::string> bearer = access.bearer_for(pass)) begun["token"] = *bearer;
@@ -195,8 +195,16 @@ void end_session(Exchange& exchange) {
     const std::optional<Grant> ending = key ? exchange.services.access.find_session(*key) : exchange.token;
     if (!ending) throw Refusal("no token has a session with that key", Status::not_found);
     if (!ending->session) throw Refusal("session: expected the key of the session to end");
-    if (ending->hash != exchange.token.hash) require_access(exchange.token, {TokenRole::admin, Object::cluster});
-    make_change(exchange, change::EndSession{ending->hash, *ending->session}, "ended");
+    if (ending->hash != exchange.token.hash) {
+        const Need need{TokenRole::admin, Object::cluster};
+        Grant asker = exchange.token;
+        fit_to_need(asker, need, "");
+        require_access(asker, need);
+    }
+    if (!ending->person) return make_change(exchange, change::EndSession{ending->hash, *ending->session}, "ended");
+    const EndedPersonsSession ended{static_cast<std::uint32_t>(hash64(ending->hash)), ending->session->serial,
+                                    ending->person->expires};
+    make_change(exchange, change::EndPersonsSession{ended, exchange.services.control.now()}, "ended");
 }
 
 }  // namespace tandem::gateway

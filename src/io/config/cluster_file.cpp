@@ -54,7 +54,6 @@ ClusterFile parse_cluster_file(std::string_view text) {
         }
     }
     if (cluster.endpoints.empty()) throw std::runtime_error("'endpoints' must list at least one box");
-    if (cluster.token.empty()) throw std::runtime_error("'token' is missing");
     if (cluster.token.find_first_of("\r\n") != std::string::npos) throw std::runtime_error("'token' has a line break");
     return cluster;
 }
@@ -68,6 +67,12 @@ std::string endpoint_of(const BoxAddress& box) {
 }
 
 ClusterFile load_cluster_file(const std::filesystem::path& file) {
+    ClusterFile cluster = load_cluster_addresses(file);
+    if (cluster.token.empty()) throw std::runtime_error(fmt::format("{}: 'token' is missing", file.string()));
+    return cluster;
+}
+
+ClusterFile load_cluster_addresses(const std::filesystem::path& file) {
     const std::string text = read_text_file(file);
     try {
         return parse_cluster_file(text);

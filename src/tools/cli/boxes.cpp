@@ -57,7 +57,7 @@ ClusterFolder folder_around(const Session& session) {
 }
 
 void edit_endpoints(const Session& session, const std::function<void(std::vector<std::string>&)>& edit) {
-    ClusterFile cluster = load_cluster_file(session.cluster_file());
+    ClusterFile cluster = load_cluster_addresses(session.cluster_file());
     edit(cluster.endpoints);
     if (!cluster.endpoints.empty()) save_cluster_file(cluster, session.cluster_file());
 }

@@ -58,7 +58,7 @@ bool warn_if_majority(const json::value& status, const std::vector<std::string>&
 std::string keep_former_files(const Session& session, const std::vector<BoxAddress>& named, std::size_t boxes_left) {
     const std::filesystem::path& file = session.cluster_file();
     const std::string former = file.string() + ClusterFolder::former_ending;
-    save_cluster_file(load_cluster_file(file), former);
+    save_cluster_file(load_cluster_addresses(file), former);
     for (const BoxAddress& box : named) {
         const std::string config = folder_around(session).config(box.name);
         if (std::filesystem::exists(config))

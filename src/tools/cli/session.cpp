@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "tools/cli/login/kept_sign_in.hpp"
 #include "tools/cli/terminal.hpp"
 
 namespace tandem::cli {
@@ -12,13 +13,15 @@ namespace {
 namespace json = boost::json;
 
 ClusterFile cluster_of(const SessionOptions& options) {
-    if (options.cluster_file.empty()) {
-        throw std::runtime_error(
-            "which cluster? Give --cluster DIR/cluster.json or set TANDEM_CLUSTER.\n"
-            "`tandem up --dir DIR` starts one on this machine.");
+    ClusterFile cluster = named_cluster(options);
+    if (!options.token.empty()) {
+        cluster.token = options.token;
+    } else if (const KeptSignIn kept(options.cluster_file, cluster); kept.exists()) {
+        cluster.token_source = kept.token_source();
+    } else if (cluster.token.empty()) {
+        throw std::runtime_error(options.cluster_file.string() +
+                                 ": 'token' is missing. Give --token, or run `tandem login`");
     }
-    ClusterFile cluster = load_cluster_file(options.cluster_file);
-    if (!options.token.empty()) cluster.token = options.token;
     return cluster;
 }
 
@@ -38,6 +41,15 @@ Worth worth_of(const std::optional<rest::Response>& status) {
 }
 
 }  // namespace
+
+ClusterFile named_cluster(const SessionOptions& options) {
+    if (options.cluster_file.empty()) {
+        throw std::runtime_error(
+            "which cluster? Give --cluster DIR/cluster.json or set TANDEM_CLUSTER.\n"
+            "`tandem up --dir DIR` starts one on this machine.");
+    }
+    return load_cluster_addresses(options.cluster_file);
+}
 
 std::vector<std::optional<rest::Response>> statuses_at(const ClusterFile& cluster,
                                                        std::span<const std::string> endpoints, Duration patience) {

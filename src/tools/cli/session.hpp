@@ -17,6 +17,9 @@ struct SessionOptions {
     bool json = false;
 };
 
+// As its file has it, perhaps with no token.
+ClusterFile named_cluster(const SessionOptions& options);
+
 class Session {
 public:
     explicit Session(const SessionOptions& options);

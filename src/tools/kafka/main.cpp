@@ -78,7 +78,7 @@ int run_bridge(int argc, char** argv) {
     }
 
     if (cluster_file.empty()) throw std::runtime_error("give --cluster FILE, or set TANDEM_CLUSTER");
-    ClusterFile cluster = load_cluster_file(cluster_file);
+    ClusterFile cluster = token.empty() ? load_cluster_file(cluster_file) : load_cluster_addresses(cluster_file);
     if (!token.empty()) cluster.token = token;
     in.cluster = out.cluster = cluster;
     if (format == "avro" ? !registry.starts_with("http://") && !registry.starts_with("https://") : !registry.empty())

@@ -84,6 +84,7 @@ CommandLine::CommandLine() {
     add_watch_commands(*this);
     add_process_commands(*this);
     add_admin_commands(*this);
+    add_login_commands(*this);
     add_outside_commands(*this);
     add_backup_commands(*this);
     add_develop_commands(*this);

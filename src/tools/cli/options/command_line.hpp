@@ -61,6 +61,7 @@ void add_local_commands(CommandLine& line);
 void add_watch_commands(CommandLine& line);
 void add_process_commands(CommandLine& line);
 void add_admin_commands(CommandLine& line);
+void add_login_commands(CommandLine& line);
 void add_outside_commands(CommandLine& line);
 void add_backup_commands(CommandLine& line);
 void add_develop_commands(CommandLine& line);

@@ -7,18 +7,36 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /**
  * Where a cluster is, and who calls it.
  *
  * @param endpoints the boxes, each as {@code http://HOST:PORT} or {@code https://HOST:PORT}
- * @param token the bearer token
+ * @param tokens gives the bearer token. Any thread may ask it, before each request
  * @param ca the cluster's certificate authority in PEM, or null to trust what the JVM trusts
  */
-public record Access(List<String> endpoints, String token, String ca) {
+public record Access(List<String> endpoints, Supplier<String> tokens, String ca) {
     public Access {
         endpoints = List.copyOf(endpoints);
-        Objects.requireNonNull(token, "token");
+        Objects.requireNonNull(tokens, "tokens");
+    }
+
+    public Access(List<String> endpoints, String token, String ca) {
+        this(endpoints, new Lasting(Objects.requireNonNull(token, "token")), ca);
+    }
+
+    /** A token that is never renewed. */
+    record Lasting(String get) implements Supplier<String> {
+        @Override
+        public String toString() {
+            return "Lasting";
+        }
+    }
+
+    /** The present one. */
+    public String token() {
+        return tokens.get();
     }
 
     /** Reads a cluster.json. */
@@ -35,6 +53,14 @@ public record Access(List<String> endpoints, String token, String ca) {
 
     public Access withToken(String other) {
         return new Access(endpoints, other, ca);
+    }
+
+    /**
+     * For tokens that expire. The supplier should keep a token, and renew that well before its end. What it throws
+     * counts as a failed try.
+     */
+    public Access withTokens(Supplier<String> renewed) {
+        return new Access(endpoints, renewed, ca);
     }
 
     /** Leaves the token out, so that it reaches no log. */

@@ -20,6 +20,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import tandem.TandemException.Kind;
@@ -31,7 +32,7 @@ final class Boxes {
     private static final int MOST_VERSIONS_TRIED = 8;
 
     private final Timing timing;
-    private final String token;
+    private final Supplier<String> tokens;
     private final HttpClient http;
     private final Pings pings;
     private final CountDownLatch closed = new CountDownLatch(1);
@@ -41,8 +42,8 @@ final class Boxes {
     private final List<String> order = new ArrayList<>();
 
     Boxes(Access access, Timing timing) {
-        if (!access.token().matches("[!-~]+")) {
-            throw new TandemException(Kind.DENIED, "a token is one word of printable ASCII");
+        if (access.tokens() instanceof Access.Lasting) {
+            checkToken(access.token());
         }
         if (access.endpoints().isEmpty()) {
             throw TandemException.refused("endpoints: expected a list of at least one");
@@ -50,7 +51,7 @@ final class Boxes {
         access.endpoints().stream().map(Boxes::checkEndpoint).distinct().forEach(order::add);
         Collections.shuffle(order);
         this.timing = timing;
-        token = access.token();
+        tokens = access.tokens();
         HttpClient.Builder builder = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
                 .connectTimeout(Duration.ofSeconds((long) LONGEST_SILENCE));
@@ -106,7 +107,7 @@ final class Boxes {
     HttpRequest prepare(String endpoint, Request request, boolean isStream) {
         HttpRequest.Builder builder = HttpRequest.newBuilder(URI.create(endpoint + request.path()))
                 .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.body()))
-                .header("Authorization", "Bearer " + token)
+                .header("Authorization", "Bearer " + presentToken())
                 .header("Accept", request.accept());
         // A stream tells of the history only if its request has that header.
         if (history.get() != 0 || isStream) {
@@ -187,6 +188,23 @@ final class Boxes {
 
     void close() {
         closed.countDown();
+    }
+
+    private String presentToken() {
+        String token;
+        try {
+            token = tokens.get();
+        } catch (RuntimeException error) { // Its provider may be back in time.
+            throw TandemException.unavailable("no token: " + error);
+        }
+        return tokens instanceof Access.Lasting ? token : checkToken(token);
+    }
+
+    private static String checkToken(String token) {
+        if (token == null || !token.matches("[!-~]+")) {
+            throw new TandemException(Kind.DENIED, "a token is one word of printable ASCII");
+        }
+        return token;
     }
 
     private static JsonNode parseObject(byte[] text) throws IOException {

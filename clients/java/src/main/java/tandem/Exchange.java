@@ -110,8 +110,9 @@ final class Exchange {
     }
 
     private void start(boolean isStream) throws IOException, InterruptedException {
+        var prepared = boxes.prepare(endpoint, request, isStream);
         hasLeft = true;
-        sending = boxes.http().sendAsync(boxes.prepare(endpoint, request, isStream), arrivals);
+        sending = boxes.http().sendAsync(prepared, arrivals);
         sending.whenComplete((response, error) -> {
             if (error != null) {
                 arrivals.onError(error instanceof CompletionException ? error.getCause() : error);

@@ -18,10 +18,12 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -48,6 +50,8 @@ class OddAnswersTest {
 
     private final List<String> histories = new CopyOnWriteArrayList<>();
     private final List<String> versions = new CopyOnWriteArrayList<>();
+    private final List<String> bearers = new CopyOnWriteArrayList<>();
+    private Supplier<String> tokens = () -> "t";
     private HttpServer server;
 
     @AfterEach
@@ -59,6 +63,7 @@ class OddAnswersTest {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", exchange -> {
             histories.add(String.valueOf(exchange.getRequestHeaders().getFirst(Boxes.HISTORY)));
+            bearers.add(exchange.getRequestHeaders().getFirst("Authorization"));
             versions.add(String.valueOf(exchange.getRequestHeaders().getFirst("If-Match")));
             Reply reply = serve.apply(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
             reply.headers().forEach(exchange.getResponseHeaders()::add);
@@ -67,7 +72,8 @@ class OddAnswersTest {
             exchange.close();
         });
         server.start();
-        return TandemClient.builder(new Access(List.of("http://127.0.0.1:" + server.getAddress().getPort()), "t", null))
+        String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
+        return TandemClient.builder(new Access(List.of(endpoint), tokens, null))
                 .heartbeat(Duration.ofMinutes(10))
                 .silence(Duration.ofMinutes(10));
     }
@@ -75,6 +81,17 @@ class OddAnswersTest {
     private TandemClient answeredBy(Reply... replies) throws IOException {
         Iterator<Reply> next = List.of(replies).iterator();
         return servedBy(body -> next.next()).build();
+    }
+
+    @Test
+    void asksForItsTokenBeforeEachRequestAndAgainIfThatFails() throws IOException {
+        Iterator<String> renewed = List.of("first", "", "second").iterator();
+        tokens = () -> Optional.of(renewed.next()).filter(token -> !token.isEmpty()).orElseThrow();
+        try (TandemClient client = servedBy(body -> Reply.ok(SAVED)).build()) {
+            assertEquals(1, client.sendMany(List.of(add("a/b", 1))));
+            assertEquals(1, client.sendMany(List.of(add("a/b", 1))));
+        }
+        assertEquals(List.of("Bearer first", "Bearer second"), bearers);
     }
 
     @Test
