@@ -19,7 +19,7 @@
 namespace tandem {
 namespace {
 
-constexpr std::size_t least_for_a_lane = std::size_t{24} << 20U;
+constexpr std::size_t least_for_a_lane = std::size_t{16} << 20U;
 constexpr std::size_t tolerated_bytes = std::size_t{64} << 20U;
 constexpr unsigned looks_before_a_trim = 4;
 

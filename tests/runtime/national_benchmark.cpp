@@ -175,7 +175,7 @@ public:
         is_querying_ = false;
     }
 
-    void save_and_load() {
+    [[gnu::noinline]] void save_and_load() {
         std::vector<BinPtr> bins;
         for (ShardId id = 0; id < shape_.shards; ++id)
             backup_.order(to_node::TakeSnapshot{id, bins.emplace_back(shelf_.take_bin())->number()});

@@ -26,7 +26,7 @@ void ProcessTable::watch_for_cut(ChangeWatcher* watcher) {
     if (watcher != nullptr) begin_round();
 }
 
-void ProcessTable::note_first_change(std::size_t place) {
+[[gnu::flatten]] void ProcessTable::note_first_change(std::size_t place) {
     if (watcher_ != nullptr && !changes_.contains(place)) watcher_->before_process_changes(place);
     if (cut_watcher_ != nullptr) cut_watcher_->before_process_changes(place);
     if (listed_changes_ != nullptr) listed_changes_->push_back(static_cast<std::uint32_t>(place));

@@ -12,6 +12,7 @@ constexpr std::chrono::seconds quiet_while = 3s;
 // and the backlog would cost several times as much to work off.
 constexpr std::chrono::seconds quiet_while_after_work = 10s;
 
+constexpr std::size_t small_state = 512;
 constexpr std::size_t most_mail = 4 * limits::kib;  // Longer mail lies in the spill.
 
 // The runs are going to disk, or soon will.
@@ -51,7 +52,6 @@ std::uint32_t memory_of(const Process& process) {
 
 // Its waking is quick.
 bool is_small(const Process& process) {
-    constexpr std::size_t small_state = 512;
     // A pool of clients leaves a producer for each. Those take an eighth as much at rest.
     constexpr std::size_t pool_of_clients = 16 * limits::kib;
     const std::size_t of_producers = std::min(process.producers.bytes(), pool_of_clients);
@@ -77,6 +77,12 @@ bool is_busy(const Process& process, WallTime now) {
 // Unless the node is short of memory.
 bool stays_awake(const Process& process) {
     return is_better_awake(process) || !is_small(process);
+}
+
+// For one that was settled: the same, as far as one event can have changed it, in a third of the instructions.
+bool has_kept_its_form(const Process& process) {
+    return process.is_plain() && !process.timers.has_own_annex() &&
+           (!process.instance.may_hold_spare_memory() || process.instance.last_saved_size() >= small_state);
 }
 
 // Other tables point to the rest, or count on finding them awake.
@@ -129,13 +135,12 @@ void Residency::settle(std::size_t place) {
     shard_.processes.homes_[place].noted_in = 0;
 }
 
-void Residency::settle_stirred() {
+[[gnu::flatten]] void Residency::settle_stirred() {
     ProcessTable& table = shard_.processes;
     for (const std::uint32_t place : table.stirred_) {
         const Process* const process = table.awake_at(place);
         if (process == nullptr || is_busy(*process, shard_.now)) continue;
-        if (process->is_plain() && !process->timers.has_own_annex() && !table.has_outgrown_its_count(place) &&
-            stays_awake(*process)) [[likely]] {
+        if (has_kept_its_form(*process) && !table.has_outgrown_its_count(place)) [[likely]] {
             settle(place);
         } else {
             changed_in_form_.push_back(place);

@@ -44,14 +44,6 @@ bool TimerQueue::comes_up_in_time(const Process& process) {
     return process.timers.queued_rank <= earliest_rank_of(process.timers);
 }
 
-bool TimerQueue::is_soon_stale(const Process& process, WallTime now) {
-    constexpr Duration soon = std::chrono::milliseconds(1500);
-    const std::uint64_t rank = process.timers.queued_rank;
-    if (rank == LeastTree::none || time_of_rank(rank) > now + soon) return false;
-    const std::optional<TimerKey> earliest = process.timers.earliest();
-    return !earliest || earliest->due > now + 2 * soon;
-}
-
 void TimerQueue::set_rank(Process& process, std::uint64_t rank) {
     if (std::exchange(process.timers.queued_rank, rank) != rank) processes_.timer_ranks_.set(process.place, rank);
 }

@@ -21,7 +21,12 @@ public:
     void enqueue_exactly(Process& process);
     // Whether it would soon come up for a timer that has been put off. It is cheaper to put that right now, while its
     // record is in the cache, with `enqueue_exactly`.
-    [[nodiscard]] static bool is_soon_stale(const Process& process, WallTime now);
+    [[nodiscard]] static bool is_soon_stale(const Process& process, WallTime now) {
+        constexpr Duration soon = std::chrono::milliseconds(1500);
+        if (!surely_ranks_above({now + soon}, process.timers.queued_rank)) return false;
+        const std::optional<TimerKey> earliest = process.timers.earliest();
+        return !earliest || earliest->due > now + 2 * soon;
+    }
     void remove(Process& process);
     // Takes out the processes whose earliest timers come no later than `last`, and wakes them. They are in the order of
     // those timers.
