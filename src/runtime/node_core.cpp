@@ -90,10 +90,15 @@ public:
                                    [](const auto& each) { return each.second.copy && each.second.copy->is_leading(); });
     }
     bool take_dropped() {
-        const std::uint64_t resident = records().memory().resident();
-        most_resident_ = std::max(most_resident_, resident);
-        const bool has_shrunk = most_resident_ > resident + resident / 4 + 4 * runtime::limits::mib;
-        if (has_shrunk) most_resident_ = resident;
+        const auto has_fallen = [](std::uint64_t& most, std::uint64_t bytes, unsigned part) {
+            most = std::max(most, bytes);
+            if (most <= bytes + bytes / part + 4 * runtime::limits::mib) return false;
+            most = bytes;
+            return true;
+        };
+        // Processes that come to rest leave holes, which are too small for the runs that they fill.
+        const bool have_many_rested = has_fallen(most_awake_, records().memory().awake, 8);
+        const bool has_shrunk = has_fallen(most_resident_, records().memory().resident(), 4) || have_many_rested;
         return std::exchange(workspace_.has_freed_much, false) || has_shrunk;
     }
     [[nodiscard]] const Activity& activity() const { return workspace_.activity; }
@@ -481,7 +486,8 @@ private:
     std::set<ShardId> snapshotting_;
     bool is_wiping_ = false;  // The pages of a dropped shard, whose processes may be erased elsewhere.
     ShardId last_pressed_ = 0;
-    std::uint64_t most_resident_ = 0;  // Since memory was last given back.
+    std::uint64_t most_awake_ = 0;
+    std::uint64_t most_resident_ = 0;  // Both since memory was last given back.
 };
 
 NodeCore::NodeCore(const NodeOptions& options) : shards_(std::make_unique<Shards>(options)) {}

@@ -215,6 +215,25 @@ TEST_F(FlatRecords, SettledProcessesRestOnceTheNodeIsShortOfMemory) {
     EXPECT_EQ(barks(), count);
 }
 
+TEST_F(FlatRecords, OnlyAsManyLargeStatesRestAsMustForTheBudget) {
+    send_to_all("text", Rearm{900});
+    send_to_all("text", Fill{2000});
+    send_to_all("text", Fill{2000});
+    HeapShelf shelf;
+    const BinPtr bin = shelf.take_bin();
+    const SnapshotOptions options;
+    runtime::Snapshotter snapshotter(roomy.parent, {}, options);
+    snapshotter.begin({0, bin->number()});
+    while (!snapshotter.write_piece(shelf)) continue;
+    pass(30s);
+    ASSERT_EQ(resting(), 0);
+    const std::uint64_t budget = memory().resident() * 9 / 10;
+    roomy.workspace.records.set_budget(budget);
+    pass(30s);
+    EXPECT_LE(memory().awake, budget * 3 / 4);
+    EXPECT_LT(resting(), count / 2);
+}
+
 TEST_F(FlatRecords, AWatchdogThatIsPutOffFiresOnceAndOnTime) {
     for (int second = 0; second < 20; ++second) {
         send_to_all("text", Rearm{5});
@@ -224,6 +243,24 @@ TEST_F(FlatRecords, AWatchdogThatIsPutOffFiresOnceAndOnTime) {
     EXPECT_EQ(barks(), 0);
     pass(250ms);
     EXPECT_EQ(barks(), count);
+}
+
+TEST_F(FlatRecords, TheQueueIsNotWokenForAWatchdogThatIsPutOffEachSecond) {
+    send_to_all("text", Rearm{5});
+    pass(1s);
+    const std::uint64_t insertions = roomy.parent.timers.insertions();
+    for (int second = 0; second < 20; ++second) {
+        send_to_all("text", Rearm{5});
+        pass(1s);
+    }
+    EXPECT_LT(roomy.parent.timers.insertions() - insertions, count);
+}
+
+TEST_F(FlatRecords, AQuietProcessThatRepliesRestsAtOnce) {
+    send_to_all("text", Rearm{900});
+    pass(20s);
+    send_to_all("text", Fill{10, true});
+    EXPECT_EQ(resting(), count);
 }
 
 TEST_F(FlatRecords, SweepsReachASettledProcessThatHasSinceReplied) {

@@ -20,6 +20,11 @@ bool is_short_of_memory(const RecordStore& store) {
     return store.memory().resident() >= store.budget() - store.budget() / 8 || store.has_any_on_disk();
 }
 
+// Those that are awake leave too little for the runs.
+bool are_too_many_awake(const RecordStore& store) {
+    return store.memory().awake + store.memory().directory >= store.budget() - store.budget() / 4;
+}
+
 // Even those that are busy do not fit. Names leave them half of the budget, however many there are.
 bool is_out_of_memory(const RecordStore& store) {
     return store.memory().awake + std::min(store.memory().directory, store.budget() / 2) >= store.budget();
@@ -68,6 +73,13 @@ bool is_better_awake(const Process& process) {
            timers <= TimerSet::slots && process.timers.own_annex_bytes() <= largest_annex;
 }
 
+// Packing a large, compact state frees next to nothing by itself. So only as many rest as must go to disk, and a storm
+// finds the others awake.
+bool is_wanted_for_its_memory(const Process& process, const RecordStore& store) {
+    if (!is_short_of_memory(store)) return false;
+    return !process.is_plain() || !process.instance.type().is_compact || is_small(process) || are_too_many_awake(store);
+}
+
 // It stays in the cache, and settling it after each of its events would cost more than the walks do.
 bool is_busy(const Process& process, WallTime now) {
     constexpr std::uint32_t most_each_second = 8;
@@ -100,7 +112,7 @@ bool can_rest(const Process& process) {
 
 bool Residency::should_rest(const Process& process, bool is_quiet, const RecordStore& store) const {
     constexpr std::size_t fewest_worth_it = 64;
-    if (is_out_of_memory(store) || (is_quiet && is_short_of_memory(store)))
+    if (is_out_of_memory(store) || (is_quiet && is_wanted_for_its_memory(process, store)))
         return contents_of(process) < RestingRecords::largest_record;
     return is_quiet && !is_better_awake(process) && shard_.processes.size() >= fewest_worth_it && is_small(process);
 }
@@ -251,7 +263,10 @@ void Residency::look_at_awake(RecordStore& store, WallTime now) {
     constexpr std::size_t most_bytes = limits::mib;  // About two milliseconds of work.
     const ProcessTable& table = shard_.processes;
     annexes_.drop_unused();
-    if (is_short_of_memory(store)) unsettle_all();
+    if (is_out_of_memory(store) || (is_short_of_memory(store) && now - unsettled_at_ >= 2 * lap)) {
+        unsettled_at_ = now;
+        unsettle_all();
+    }
     const Duration passed = std::clamp(now - std::exchange(looked_at_, now), Duration{}, lap);
     const std::size_t count = table.unsettled_count();
     const std::chrono::seconds enough = is_short_of_memory(store) ? quiet_while : quiet_while_after_work;
@@ -271,7 +286,7 @@ void Residency::look_at_awake(RecordStore& store, WallTime now) {
         for (const std::size_t place : std::span(places).first(found)) {
             const Process& process = *table.awake_at(place);
             // To settle too soon costs little.
-            const bool may_rest = is_short_of_memory(store) || !stays_awake(process);
+            const bool may_rest = is_wanted_for_its_memory(process, store) || !stays_awake(process);
             if (choose_form(place, may_rest ? process.rate.quiet_for(now) >= enough : !is_busy(process, now), store))
                 rested_bytes += table.record_size_at(place) + limits::kib / 4;
         }

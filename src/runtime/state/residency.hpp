@@ -57,6 +57,7 @@ private:
     WallTime tended_at_;
     WallTime run_closed_at_;
     WallTime looked_at_;
+    WallTime unsettled_at_;
     // Of the running entry: those that `settle_stirred` could not settle, and those whose timers' ranks are stale.
     std::vector<std::uint32_t> changed_in_form_;
     std::vector<std::uint32_t> soon_stale_;
