@@ -55,6 +55,10 @@ void make(Client& client, const std::vector<std::string>& call) {
     if (verb == "follow")
         return follow(client, std::stoull(call.at(1)), std::stoull(call.at(2)), std::stoi(call.at(3)));
     if (verb == "consume") return consume(client, call.at(1), std::stoi(call.at(2)));
+    if (verb == "query") {
+        for (const Total& row : client.query<Total>(call.at(1))) std::cout << "total " << row.total << '\n';
+        return;
+    }
     SendOptions options;
     if (call.size() > 2) options.key = call[2];
     if (verb == "ask") {

@@ -31,6 +31,9 @@ def make(client: tandem.Client, call: list[str]) -> None:
         case ["consume", after, count]:
             for kept in itertools.islice(client.consume(CONSUMER, after=None if after == "-" else after), int(count)):
                 print(f"consumed {kept.id}{' missed' * kept.missed}{' reset' * kept.reset}")
+        case ["query", sql]:
+            for row in client.query(sql):
+                print("total", row["total"])
         case ["ack", through]:
             client.consume(CONSUMER).ack(through)
             print("saved")

@@ -34,6 +34,10 @@ async function make(client: Client, [verb, first = "", second, third]: string[])
     if (verb === "flood") return flood(client, Number(first), Number(second));
     if (verb === "follow") return follow(client, Number(first), Number(second), Number(third));
     if (verb === "consume") return consume(client, first, Number(second));
+    if (verb === "query") {
+        for (const { total } of await client.query<{ total: bigint }>(first)) console.log(`total ${String(total)}`);
+        return;
+    }
     const options = second === undefined ? {} : { key: second };
     if (verb === "ask") {
         const reply = (await client.ask(tally, "Add", { amount: Number(first) }, options)) as { total: bigint };

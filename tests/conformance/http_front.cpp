@@ -85,8 +85,18 @@ bool answer_stream(Line& line, const std::string& request) {
     return false;
 }
 
+bool answer_query(Line& line, const std::string& target, const std::string& body) {
+    const json::value lines = line.script.answer("query " + std::string(json::parse(body).at("sql").as_string()));
+    if (is_fault(lines)) return fail_request(line, lines);
+    std::string text = target.find("columns=true") == std::string::npos ? "" : "{\"columns\":[\"total\"]}\n";
+    for (const json::value& each : lines.as_array()) text += json::serialize(each) + '\n';
+    line.write(response(200, text));
+    return true;
+}
+
 bool answer(Line& line, const std::string& target, const std::string& body) {
     if (target == "/v1/inputs") return answer_inputs(line, body);
+    if (target.starts_with("/v1/query")) return answer_query(line, target, body);
     if (target.starts_with("/v1/outputs?")) {
         const json::value reader = json::parse(body);
         return answer_stream(line, fmt::format("follow {} era {}", json::serialize(reader.at("after")),

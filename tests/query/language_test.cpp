@@ -1,6 +1,8 @@
 // What queries mean, with no runtime: states go straight into a few parts, and those into an answer.
 #include <gmock/gmock.h>
 
+#include <boost/algorithm/string.hpp>
+
 #include "module/schema/json.hpp"
 #include "query/fields.hpp"
 #include "query/oracle.hpp"
@@ -116,6 +118,17 @@ TEST(Language, TextWithZeroBytesSortsAsItsBytes) {
               "{\"n\":\"site/3\"}\n{\"n\":\"site/0\"}\n{\"n\":\"site/2\"}\n{\"n\":\"site/1\"}\n");
 }
 
+TEST(Language, ATimeComparesWithTextThatHasItsOffset) {
+    using namespace std::chrono_literals;
+    const Time dark = std::chrono::sys_days(2027y / 1 / 15) + 8h;
+    const Sites sites{{{.dark_since = dark - 1us}, {.dark_since = dark}, {}}};
+    EXPECT_EQ(sites.ask("select _name as n from site where dark_since >= '2027-01-15T09:00+01:00'"),
+              "{\"n\":\"site/1\"}\n");
+    EXPECT_EQ(sites.ask("select _name as n from site where dark_since in ('2027-01-15 07:59:59.999999Z')"),
+              "{\"n\":\"site/0\"}\n");
+    EXPECT_THAT(sites.ask("select 1 from site where dark_since < '2027-01-15'"), HasSubstr("is no time"));
+}
+
 TEST(Language, AStarGivesTheNameAndEveryFieldAsAnExportDoes) {
     Random random(1);
     const Sites sites{{random_site(random)}};
@@ -133,6 +146,7 @@ TEST(Language, ColumnsAreNamedAsTheyWereWritten) {
         "\n");
     EXPECT_EQ(sites.ask("select COUNT(*), max(mode) from site where watts!=-1 -- all", true),
               "{\"count(*)\":1,\"max(mode)\":\"eco\"}\n");
+    EXPECT_EQ(sites.ask("\xEF\xBB\xBFselect watts\r\nfrom site;\r\n"), "{\"watts\":5}\n");
     EXPECT_EQ(sites.ask("select watts * 2 as twice from site where twice = 10 limit all"), "{\"twice\":10}\n");
 }
 
@@ -187,6 +201,28 @@ TEST(Language, WhatIsWrongOrUnsupportedIsRefusedByName) {
     };
     for (const auto& [sql, why] : cases)
         EXPECT_THAT(Sites{}.ask(sql), testing::AllOf(testing::StartsWith("refused"), HasSubstr(why))) << sql;
+}
+
+TEST(Language, AGarbledQueryIsAnsweredOrRefused) {
+    std::vector<std::string> words;
+    boost::split(
+        words,
+        R"(* . , ( ) () - + ' " ; $1 :: [ ] ~ @ -- /* 1e999 0 null true as from select by in like escape is not )"
+        R"(any all array row table only over default values at collate interval U&'a' B'1' E'\xff' _name place tags)",
+        boost::is_space());
+    Random random(1);
+    const Sites sites{{random_site(random), random_site(random)}};
+    int answered = 0;
+    for (int round = 0; round < 5000; ++round) {
+        std::vector<std::string> parts;
+        boost::split(parts, random_query(random).for_tandem, boost::is_space());
+        const auto any_part = [&] { return parts.begin() + static_cast<std::ptrdiff_t>(random() % parts.size()); };
+        const std::string word = round % 2 == 0 ? words[random() % words.size()] : *any_part();
+        round % 3 == 0 ? *parts.insert(any_part(), word) : *any_part() = word;
+        const std::string lines = sites.ask(boost::join(parts, " "));
+        if (!lines.starts_with("refused: ")) answered += static_cast<int>(rows_in(lines).size());
+    }
+    EXPECT_GT(answered, 200);
 }
 
 std::string repeated(std::string_view text, int times) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/json.hpp>
+#include <thread>
 
 namespace tandem::rest {
 namespace {
@@ -38,12 +39,15 @@ QueryAnswer ask_query(Client& client, std::string_view sql, bool names_enumerato
                       const std::map<std::string, std::string>& headers) {
     const Request request{"POST", fmt::format("/v1/query?columns=true&enum_names={}", names_enumerators),
                           serialize(boost::json::object{{"sql", sql}}), headers};
-    Response response = client.call(request, patience);
-    if (!response.ok()) throw QueryRefused(response.status, response.problem());
-    try {
-        return read_answer(std::move(response.body));
-    } catch (const std::exception& error) {
-        throw Unreachable(fmt::format("the query's answer broke off: {}", error.what()));
+    for (const Instant deadline = steady_now() + patience;; client.move_on()) {
+        Response response = client.call(request, patience);
+        if (!response.ok()) throw QueryRefused(response.status, response.problem());
+        try {
+            return read_answer(std::move(response.body));
+        } catch (const std::exception& error) {
+            if (steady_now() >= deadline) throw Unreachable(fmt::format("the answer broke off: {}", error.what()));
+        }
+        std::this_thread::sleep_for(std::chrono::milliseconds(100));
     }
 }
 

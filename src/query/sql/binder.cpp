@@ -8,6 +8,7 @@
 #include "module/schema/enums.hpp"
 #include "module/schema/shared_objects.hpp"
 #include "query/fields.hpp"
+#include "query/iso_time.hpp"
 
 namespace tandem::query::sql {
 namespace {
@@ -43,6 +44,23 @@ bool is_start_of_date(std::string_view text, std::string_view date) {
         return other == '-' ? one == '-' : std::isdigit(static_cast<unsigned char>(one)) != 0;
     };
     return text.size() <= date.size() && std::ranges::equal(text, date.substr(0, text.size()), is_alike);
+}
+
+// In a unit such as "1/1000 s since the epoch". A time between two counts becomes a real.
+Value count_of_time(const std::string& text, std::string_view unit) {
+    const std::optional<WallTime> time = parse_iso_time(text);
+    if (!time) {
+        throw Failure(fmt::format("{} is no time: write '2027-01-15T08:00:00Z' or '2027-01-15T09:00+01:00'",
+                                  schema::in_quotes(text)));
+    }
+    std::int64_t seconds = 1;
+    std::int64_t counts = 1;
+    const char* const slash = std::from_chars(unit.begin(), unit.end(), seconds).ptr;
+    if (*slash == '/') std::from_chars(slash + 1, unit.end(), counts);
+    const Integer dividend = Integer{time->time_since_epoch() / std::chrono::microseconds(1)} * counts;
+    const Integer divisor = Integer{seconds} * std::micro::den;
+    if (dividend % divisor == 0) return Value::of_integer(dividend / divisor);
+    return Value::of_real(static_cast<double>(dividend) / static_cast<double>(divisor));
 }
 
 // With a backslash as its escape.
@@ -296,10 +314,14 @@ void Binder::make_alike(const Expression& left, Bound& one, const Expression& ri
     other = as_text(other);
 }
 
-// Text in quotes beside an enum names an enumerator, and beside a date is one.
+// Text in quotes beside an enum names an enumerator, and beside a date or a time is one.
 void Binder::read_as(const Form& form, const Expression& expression, Bound& bound) try {
     if (expression.kind != Expression::Kind::text || !form.type) return;
     const schema::Type& type = schema_.type(*form.type);
+    if (schema::is_number(type) && type.name.ends_with("since the epoch") && schema_.clock_of(*form.type).empty()) {
+        bound = constant(count_of_time(expression.word, type.name), form.sort);
+        return;
+    }
     std::uint64_t bits = 0;
     if (const schema::Enum* const named = schema_.enum_of(*form.type)) {
         bits = schema::number_named(*named, expression.word);

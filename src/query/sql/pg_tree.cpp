@@ -91,7 +91,8 @@ std::string respell(const std::string& text) {
 
 PgTree parse_with_postgres(std::string_view text) {
     if (text.find('\0') != std::string_view::npos) throw Failure("a query cannot have a zero byte");
-    const std::string original(text);
+    constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
+    const std::string original(text.substr(text.starts_with(byte_order_mark) ? byte_order_mark.size() : 0));
     const Owned parsed(pg_query_parse_protobuf(respell(original).c_str()), pg_query_free_protobuf_parse_result);
     // The error quotes the author's own words, if they have one too.
     if (parsed.result.error != nullptr)

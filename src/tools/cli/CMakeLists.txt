@@ -3,7 +3,7 @@ set_source_files_properties(moment.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON
                             COMPILE_OPTIONS $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
 
 find_package(CLI11 REQUIRED)
-tandem_library(cli tandem_config tandem_host tandem_launch tandem_module tandem_replay tandem_rest tandem_scaffold)
+tandem_library(cli tandem_config tandem_host tandem_launch tandem_module tandem_query tandem_replay tandem_rest tandem_scaffold)
 target_link_libraries(tandem_cli PRIVATE CLI11::CLI11 OpenSSL::Crypto zstd)
 # Only its headers: see gateway/outside/curl_library.hpp. Earlier versions cannot sign a request for S3.
 find_package(CURL 7.87 REQUIRED)

@@ -5,6 +5,8 @@
 #include <array>
 #include <regex>
 
+#include "query/iso_time.hpp"
+
 namespace tandem::cli {
 
 bool says_how_long_ago(const std::string& text) {
@@ -14,22 +16,11 @@ bool says_how_long_ago(const std::string& text) {
 
 WallTime parse_moment(const std::string& text, WallTime now) {
     using namespace std::chrono;
-    std::smatch parts;
-    const auto number = [&](std::size_t part) { return parts[part].length() == 0 ? 0 : std::stoi(parts[part]); };
     if (says_how_long_ago(text)) {
         const std::array<Duration, 4> units{1s, 1min, 1h, 24h};
         return now - std::stoi(text) * units.at(std::string_view("smhd").find(text.back()));
     }
-    static const std::regex full(
-        R"((\d{4})-(\d\d)-(\d\d)[T ]([01]\d|2[0-3]):([0-5]\d)(?::([0-5]\d)(?:[.,](\d{1,9}))?)?)"
-        R"((?:Z|([+-])([01]\d):?([0-5]\d)))");
-    if (std::regex_match(text, parts, full)) {
-        const year_month_day date = year(number(1)) / number(2) / number(3);
-        const microseconds fraction(std::stoi((parts.str(7) + "000000").substr(0, 6)));
-        const minutes offset = (parts[8] == "-" ? -1 : 1) * (hours(number(9)) + minutes(number(10)));
-        if (date.ok())
-            return sys_days(date) + hours(number(4)) + minutes(number(5)) + seconds(number(6)) + fraction - offset;
-    }
+    if (const std::optional<WallTime> time = query::parse_iso_time(text)) return *time;
     throw std::runtime_error(
         fmt::format("\"{}\" is no time: write 2027-01-15T08:00:00Z or 2027-01-15T09:00+01:00, or how long ago, as in "
                     "90s, 10m or 2h",

@@ -40,6 +40,7 @@ final class ConformanceDriver {
                 System.out.println("saved");
             }
             case "ask" -> System.out.println("total " + client.ask(inputOf(call)).orElseThrow().get("total"));
+            case "query" -> client.query(call[1]).forEach(row -> System.out.println("total " + row.get("total")));
             case "flood" -> flood(client, Long.parseLong(call[1]), Long.parseLong(call[2]));
             case "follow" -> follow(client, new Position(Long.parseLong(call[1]), Long.parseLong(call[2])), call[3]);
             case "consume" -> consume(client, call[1], call[2]);
