@@ -44,4 +44,19 @@ It still touches up to 36 MiB for each copy. Reading a returning member's entrie
 
 In the next two runs no lane stood for more than 250 ms, against 360. Those machines were others, and a robbed box decided the outcome, so the gain is not shown.
 
-Nodes have no reserve. They had idle cores in every run.
+## The reserve did harm
+
+Both cures were wrong. On the next 24 machines every stall of a lane in the storm, of 160 to 440 ms, came while the reserve's thread ran a full core. A trace of a lane's page faults had 80% in the kept log and 13% in topping up.
+
+| Cause | Cure |
+|---|---|
+| Topping up took up to 32 blocks on the lane, and each block's header touched a huge page there. It did so every second, and so in the storm that had just drained the reserve | The lane looks beyond a block before it takes the next. The other thread touches at most 12 MiB ahead, in pieces of 256 KiB, since whoever maps memory waits for each call |
+| The reserve was refilled whole, which doubles what a storm touches | Ten times a second it is refilled only to 12 MiB. The rest grows by one step a second |
+| Twenty logs mapped 32 MiB each at the same moment. Mapped memory bypasses the reserve, and a sliding buffer touches all of it, however little it holds | A log lies in blocks of at most 256 KiB from the heap (`log/entry_bytes.hpp`). A range that spans two is joined when it is sent |
+| All five members kept the log for one that was away | A spare keeps 1 MiB for it. If that spare comes to lead, the returning member is sent an increment |
+| The heap was trimmed 3 s after every checkpoint, and the reserve touched again | Only a load ends with a trim |
+| A snapshot of 200,000 meters never fitted the 32 MiB of warm bins. Each was allocated, faulted in on the lane and freed, for 6% of a cluster's time in one profile | Warm bins may take a sixty-fourth of the memory budget, and another thread wipes large ones. This memory is shared, so `tandem bench` does not count it |
+
+In one local run of a site's loss in a storm, page faults were then 2% of the lanes' samples. These changes were not timed one by one. The next run on 24 machines, which had other work in it too, was [the first under 1 s](where-the-time-goes.md).
+
+The reserve is now a hundredth of the memory budget at most. Nodes have none. They had idle cores in every run, and what they touch in a storm is mostly the letters that await confirmation.
