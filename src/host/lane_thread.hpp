@@ -49,7 +49,7 @@ private:
     void cycle_freely();
     void cycle_on_the_beat();
     void cycle_on_the_long_beat();
-    void serve_partners_until(Instant deadline);
+    void serve_partners_until(Instant deadline, Duration rest);
     void serve_partners(Instant deadline);
     void close_entries(const Pace::Beat& beat);
     void write_entries(const Pace::Beat& beat, bool has_closed);

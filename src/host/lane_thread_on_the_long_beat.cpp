@@ -12,18 +12,21 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Packets come in bursts, and a wake-up for each would cost more than taking it in.
-constexpr Duration least_between_turns = 400us;
+// Packets come in bursts, and a wake-up and a write for each would cost more than taking it in (journal/one-beat.md).
+constexpr int most_turns_in_a_beat = 12;
+constexpr Duration longest_sleep = 2ms;
 constexpr Duration most_between_turns = 4ms;  // A dead partner is to be missed soon.
 // Clients ping a gateway that is silent for much longer.
 constexpr Duration longest_rest_of_gateway = 8ms;
+constexpr Duration worth_a_packet = 400us;  // Entries that are ready later than this before the release go with it.
 constexpr Duration time_to_read_inputs = 1500us;
 
 }  // namespace
 
 void LaneThread::cycle_on_the_long_beat() {
     const LongBeat::Steps beat = lane_.long_beat().next(steady_now());
-    serve_partners_until(beat.start);
+    const Duration rest = std::min(lane_.long_beat().length(now_) / most_turns_in_a_beat, longest_sleep);
+    serve_partners_until(beat.start, rest);
     if (lane_.is_in_a_hurry()) return;
 
     turn(ready_sources(Duration{}) & ~gateway_source & ~bulk_source, Lane::Entries::close);
@@ -33,10 +36,10 @@ void LaneThread::cycle_on_the_long_beat() {
     // Entries that go together share a packet to each partner, and a write there.
     const Instant ship_by = std::min(beat.ship_by, beat.release);
     while (lane_.has_drafts() && steady_now() < ship_by) await_entries(ship_by);
-    if (steady_now() + least_between_turns < beat.release) log_links_.flush(lane_.partners());
+    if (steady_now() + worth_a_packet < beat.release) log_links_.flush(lane_.partners());
     write_what_is_awaited();
 
-    serve_partners_until(beat.release);
+    serve_partners_until(beat.release, rest);
     turn((ready_sources(Duration{}) | gateway_source) & ~bulk_source, Lane::Entries::leave_open);
     lane_.end_beat();
     gateway_.keep_beat(now_ + longest_rest_of_gateway);
@@ -44,9 +47,9 @@ void LaneThread::cycle_on_the_long_beat() {
     store_.flush();
 }
 
-void LaneThread::serve_partners_until(Instant deadline) {
+void LaneThread::serve_partners_until(Instant deadline, Duration rest) {
     while (!lane_.is_in_a_hurry()) {
-        std::this_thread::sleep_until(std::min(now_ + least_between_turns, deadline));
+        std::this_thread::sleep_until(std::min(now_ + rest, deadline));
         if (steady_now() >= deadline) return;
         serve_partners(std::min(now_ + most_between_turns, deadline));
     }
