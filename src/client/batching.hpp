@@ -24,7 +24,8 @@ public:
     // Returns the time until which nothing need be sent.
     Instant hold_until(Instant now, const Queued& queued, std::uint64_t answers, std::size_t open) {
         if (answers >= awaited_answers_) {
-            hold_ = std::min((now - std::exchange(awaited_since_, now)) / sends_in_round_trip, longest_hold_);
+            const Duration round_trip = now - std::exchange(awaited_since_, now);
+            hold_ = std::clamp((round_trip - quick_round_trip) / sends_in_round_trip, Duration{}, longest_hold_);
             awaited_answers_ = answers + open;
         }
         if (now - std::exchange(polled_at_, now) > 2 * longest_hold_ || open < queued.inputs + many_inputs)
@@ -35,7 +36,9 @@ public:
     void on_sent(Instant now) { sent_at_ = now; }
 
 private:
-    static constexpr int sends_in_round_trip = 6;
+    // A cluster in one zone answers within this time, and its short beat would not hide the holding.
+    static constexpr Duration quick_round_trip{30'000};
+    static constexpr int sends_in_round_trip = 3;
     static constexpr std::size_t many_inputs = 32;
     static constexpr std::size_t full_packet = std::size_t{32} << 10U;
     static constexpr Duration busy_for{100'000};

@@ -43,13 +43,14 @@ struct Poller {
 };
 
 TEST(Batching, ABusyClientSendsAFewTimesInARoundTripAndAtLeastEveryLongestHold) {
-    EXPECT_NEAR(Poller{.round_trip = 24ms}.sends_in_100_polls(), 22, 3);
+    EXPECT_NEAR(Poller{.round_trip = 42ms}.sends_in_100_polls(), 20, 3);
     EXPECT_NEAR(Poller{.round_trip = 200ms}.sends_in_100_polls(), 12, 1);
 }
 
 TEST(Batching, AnyOtherSendsInEachPoll) {
     EXPECT_EQ(Poller{.round_trip = 4ms}.sends_in_100_polls(), 100);
-    EXPECT_EQ((Poller{.round_trip = 30ms, .inputs_in_poll = 1}.sends_in_100_polls()), 100);
+    EXPECT_EQ(Poller{.round_trip = 24ms}.sends_in_100_polls(), 100);
+    EXPECT_EQ((Poller{.gap = 2ms, .inputs_in_poll = 1}.sends_in_100_polls()), 100);
     EXPECT_EQ(Poller{.input_bytes = 4096}.sends_in_100_polls(), 100);
     EXPECT_EQ(Poller{.batching = Batching(0ms)}.sends_in_100_polls(), 100);
     EXPECT_EQ(Poller{.queued = {.has_other_calls = true}}.sends_in_100_polls(), 100);
