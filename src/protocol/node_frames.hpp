@@ -198,6 +198,7 @@ struct Wake {
     Generation generation = 0;
     WallTime at;
     ByteView agenda;  // For the Tick.
+    WallTime latest;  // Until then the Tick may wait for another event, so as to need no entry of its own.
 };
 
 // Only while leading: log this as an event::Note. The host may drop it.

@@ -208,20 +208,20 @@ void Copy::report_census(Buffer& out) {
 }
 
 void Copy::ask_for_tick(Buffer& out) {
-    WallTime wanted = planner_.next_work(state_);
-    if (const WallTime report = std::min(proposal_due_, census_due_); report != never) {
-        wanted = std::min(wanted, report + patience);
-    }
-    if (state_.awaits_sweep()) wanted = std::min(wanted, state_.next_sweep + patience);
+    Planner::Due due = planner_.next_work(state_);
+    if (const WallTime report = std::min(proposal_due_, census_due_); report != never)
+        due.bring_forward_to(report + patience);
+    if (state_.awaits_sweep()) due.bring_forward_to(state_.next_sweep + patience);
     // On whole steps of time, so that a busy shard seldom asks again.
-    if (is_sweeping(state_))
-        wanted = std::min(wanted, state_.now - state_.now.time_since_epoch() % patience + 2 * patience);
-    const bool is_on_its_way = wanted == wake_ || std::max(wanted, wake_) <= state_.now;
-    if (wanted == never || (is_on_its_way && !planner_.is_outdated(state_))) return;
-    wake_ = wanted;
+    if (is_sweeping(state_)) due.bring_forward_to(state_.now - state_.now.time_since_epoch() % patience + 2 * patience);
+    const bool is_on_its_way =
+        (due.at == wake_ || std::max(due.at, wake_) <= state_.now) && latest_wake_ <= std::max(due.latest, state_.now);
+    if (due.at == never || (is_on_its_way && !planner_.is_outdated(state_))) return;
+    wake_ = due.at;
+    latest_wake_ = due.latest;
     workspace_.encoded.clear();
-    planner_.plan(state_, workspace_.scheduler.accounts, wanted, workspace_.encoded);
-    reports_.put(out, from_node::Wake{state_.id, generation_, wanted, workspace_.encoded.view()});
+    planner_.plan(state_, workspace_.scheduler.accounts, due.at, workspace_.encoded);
+    reports_.put(out, from_node::Wake{state_.id, generation_, due.at, workspace_.encoded.view(), due.latest});
 }
 
 void Copy::report_finding(const Turn& turn, const Finding& finding, Buffer& out) {

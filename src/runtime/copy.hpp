@@ -78,8 +78,9 @@ private:
     std::vector<event::Park> parks_;
     std::vector<CutId> unsealed_cuts_;  // As the host was last told.
     WallTime wake_ = never;             // The Wake that the host holds.
-    WallTime proposal_due_ = never;     // Never while the digests have all been proposed.
-    WallTime census_due_ = never;       // Never while the figures are unchanged.
+    WallTime latest_wake_;
+    WallTime proposal_due_ = never;  // Never while the digests have all been proposed.
+    WallTime census_due_ = never;    // Never while the figures are unchanged.
     std::size_t parked_in_census_ = 0;
     from_node::Census::Restore restore_in_census_{};
     Planner planner_;

@@ -57,6 +57,26 @@ TEST(Commit, AnAnswerFromAnEndedTermCountsForNothing) {
     EXPECT_THAT(shard.boxes[outsider].heard, ElementsAre("record a", "saved a"));
 }
 
+TEST(Ticks, OneThatMayWaitGoesBeforeTheNextRequestOrElseAtItsLatest) {
+    using namespace std::chrono_literals;
+    Shard shard;
+    const auto has_logged = [&](ByteView text) { return shard.boxes[1].disk.entries.find(text); };
+    const auto wake = [&](ByteView agenda) {
+        const WallTime now{shard.now().time_since_epoch()};
+        shard.boxes[0].ask_for_tick(now + 10ms, now + 100ms, agenda);
+        shard.run(80);
+        EXPECT_EQ(has_logged(agenda), std::string::npos);
+    };
+    wake("first agenda");
+    shard.run(35);
+    EXPECT_NE(has_logged("first agenda"), std::string::npos);
+
+    wake("second agenda");
+    answers_to(shard, "the request", 100);
+    EXPECT_LT(has_logged("second agenda"), has_logged("the request"));
+    EXPECT_NE(has_logged("the request"), std::string::npos);
+}
+
 TEST(Commit, AnOpenEntryGathersEventsAndReachesNobody) {
     Shard shard;
     shard.boxes[0].entries = Lane::Entries::leave_open;

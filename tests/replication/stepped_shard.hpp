@@ -71,6 +71,13 @@ public:
                              [](const auto&) {}});
     }
 
+    // As its node would.
+    void ask_for_tick(WallTime at, WallTime latest, ByteView agenda) const {
+        Buffer frame;
+        wire::put_frame<from_node::Any>(frame, from_node::Wake{0, generation_, at, agenda, latest});
+        lane->on_node_frames(frame.view());
+    }
+
     HeapShelf bins;
     Spill spilled;
     std::unique_ptr<Lane> lane;

@@ -134,6 +134,27 @@ TEST_F(Processes, AnIdleShardAsksForNoTicks) {
     for (const Rig::Shard& shard : rig.shards) EXPECT_EQ(shard.wake, std::nullopt);
 }
 
+TEST_F(Processes, OnlyALongTimerThatFollowsAnotherCloselyMayWaitForCompany) {
+    const ShardId id = first_shard_of(a, static_cast<std::uint32_t>(rig.shards.size()));
+    const Rig::Shard& shard = rig.shards[id];
+    const auto slack = [&] { return shard.latest_wake - shard.wake.value(); };
+    rig.jump(1s - rig.now.time_since_epoch() % 1s);
+    const WallTime start = rig.now;
+    for (const int delay : {1000, 1010, 1200}) rig.run(a, {{after, delay}});
+    EXPECT_EQ(slack(), 0ms);
+
+    rig.now = start + 1005ms;
+    rig.tick(id);
+    EXPECT_LT(shard.wake, start + 1015ms);
+    EXPECT_EQ(shard.latest_wake, start + 1050ms);
+
+    rig.run(a, {{after, 20}});
+    EXPECT_EQ(slack(), 0ms) << "a short timer is pending";
+    rig.now = start + 1030ms;
+    rig.tick(id);
+    EXPECT_EQ(slack(), 0ms) << "the next is in a later step";
+}
+
 TEST_F(Processes, AnExitFreesStateAndTimersAndRecordNumbersCarryOn) {
     rig.run(a, {{add, 4}, {emit, 1}, {after, 100}, {emit, 1}});
     rig.run(a, {{exit}});

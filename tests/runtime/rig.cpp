@@ -146,6 +146,7 @@ void Rig::hear(ByteView reports, bool from_primary) {
         },
         [&](const from_node::Wake& wake) {
             shards[wake.shard].wake = wake.at;
+            shards[wake.shard].latest_wake = wake.latest;
             shards[wake.shard].agenda = wake.agenda;
             ++wakes;
         },

@@ -32,6 +32,7 @@ public:
         std::map<LogIndex, std::string> transcripts;  // Of those entries, as soon as the primary has run them.
         std::vector<event::Park> parks;
         std::optional<WallTime> wake;
+        WallTime latest_wake;
         std::string agenda;
         std::map<std::pair<SendNumber, ShardId>, std::string> undelivered;  // By number and receiver.
         SendNumber last_sent = 0;

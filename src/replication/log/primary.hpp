@@ -145,6 +145,10 @@ private:
     void refuse(Endpoint from, const Bundle& inputs);
     void admit_inputs();
     void log_owed_tick(const Service& service);
+    // Before a message or a request, which must not pass a timer that is due.
+    void log_due_tick(const Service& service) {
+        if (tick_alarm_.ring_early()) log_owed_tick(service);
+    }
     void note_long_transcripts(Service& service, ByteView transcripts);
     void answer(Service& service, Endpoint from, const peer::ChannelProbe& probe);
     void seal();

@@ -8,6 +8,7 @@ namespace tandem {
 void Primary::on(Endpoint from, const peer::Message& message) {
     Service* serving = service();
     if (serving == nullptr || !deferred_.empty() || !has_room_for_messages(*serving)) return defer(from, message);
+    log_due_tick(*serving);
     take(*serving, message);
 }
 

@@ -39,6 +39,7 @@ void Primary::on(Endpoint from, const peer::Request& request) {
     if (!request.is_input() && places_cut(from, request)) return;
     Service* serving = service();
     if (serving == nullptr) return defer(from, request);
+    log_due_tick(*serving);
     // Readers and operators are few. Held up with the inputs, they would never get through a flood of those.
     if (!request.is_input()) return full() ? refuse(from, request) : take(*serving, from, request);
     offer(*serving, from, Bundle::of_one(from, request, lane_.lone_input));
@@ -47,8 +48,11 @@ void Primary::on(Endpoint from, const peer::Request& request) {
 void Primary::on(Endpoint from, const peer::Inputs& inputs) {
     const std::optional<Bundle> bundle = Bundle::open(from, inputs);
     if (!bundle) return static_cast<void>(++lane_.figures.frames_dropped);
-    if (Service* serving = service()) return offer(*serving, from, *bundle);
-    bundle->for_each(inputs.shard, [&](const peer::Request& input) { defer(from, input); });
+    Service* serving = service();
+    if (serving == nullptr)
+        return bundle->for_each(inputs.shard, [&](const peer::Request& input) { defer(from, input); });
+    log_due_tick(*serving);
+    offer(*serving, from, *bundle);
 }
 
 void Primary::offer(Service& service, Endpoint from, Bundle inputs) {
@@ -67,6 +71,7 @@ void Primary::admit_inputs() {
     Service* serving = service();
     if (serving == nullptr) return;
     take_deferred_messages(*serving);
+    if (!events_.empty()) log_due_tick(*serving);
     log_owed_tick(*serving);
     serving->admission.admit([&] { return door(*serving); },
                              [&](Endpoint from, const Bundle& inputs) { take(*serving, from, inputs); });

@@ -4,13 +4,14 @@ namespace tandem {
 
 void TickAlarm::on(const from_node::Wake& wake) {
     wake_at_ = wake.at;
+    latest_ = std::max(wake.at, wake.latest);
     agenda_ = wake.agenda;
     aim();
 }
 
 // Alarms go by the cluster's time, which the shard's may be ahead of. One that rings early is aimed again.
 void TickAlarm::aim() {
-    if (wake_at_ != WallTime::max()) set(wake_at_ - (replica_.time() - lane_.wall));
+    if (wake_at_ != WallTime::max()) set(latest_ - (replica_.time() - lane_.wall));
 }
 
 void TickAlarm::set(WallTime at) {
@@ -22,7 +23,7 @@ void TickAlarm::set(WallTime at) {
 bool TickAlarm::ring() {
     if (alarm_at_ > lane_.wall) return false;
     alarm_at_ = WallTime::max();
-    is_owed_ = wake_at_ <= replica_.time();
+    is_owed_ = wake_at_ != WallTime::max() && (is_owed_ ? wake_at_ : latest_) <= replica_.time();
     if (!is_owed_) aim();
     return is_owed_;
 }

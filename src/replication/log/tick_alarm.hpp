@@ -16,6 +16,8 @@ public:
     void aim();
     // One of the shard's alarms in the lane has come due. True if a Tick is then owed.
     [[nodiscard]] bool ring();
+    // Another event is about to be logged. True if that makes a Tick owed, which had waited for such company.
+    [[nodiscard]] bool ring_early() { return !is_owed_ && wake_at_ <= replica_.time() && (is_owed_ = true); }
     // The Tick that is owed, if it may pass. It must be logged at once, in the entry `open` or the next.
     [[nodiscard]] std::optional<event::Tick> take(Admission::Door door, LogIndex open);
     [[nodiscard]] bool is_owed() const { return is_owed_; }
@@ -34,6 +36,7 @@ private:
     LaneContext& lane_;
     const Replica& replica_;
     WallTime wake_at_ = WallTime::max();
+    WallTime latest_;
     WallTime alarm_at_ = WallTime::max();
     std::string agenda_;
     bool is_owed_ = false;

@@ -275,6 +275,7 @@ private:
         process_.timers.follow_clock_steps(shard_.clock_stepped);
         process_.timers.add(key, message);
         shard_.timers.enqueue(process_, key);
+        shard_.timers.note_delay(key.due, key.due - shard_.now);
         observe(Effect::scheduled, key.due - shard_.now, message);
     }
 

@@ -63,14 +63,16 @@ bool admit_mail(Turn& turn, Process& process, Mail& mail) {
     return static_cast<bool>(process.instance);
 }
 
-std::string take_earliest_timer(const ShardState& shard, Process& process) {
+std::string take_earliest_timer(ShardState& shard, Process& process) {
     TimerSet& timers = process.timers;
     const TimerKey key = timers.earliest().value_or(TimerKey{});
     std::string message = timers.take(key);
     const std::optional<Envelope> repeat = envelope_in(message, Envelope::Kind::repeat);
     if (repeat) {  // Before the handler runs, which may cancel it.
         const std::uint64_t last_id = timers.last_id();
-        timers.add({key.due + ((shard.now - key.due) / repeat->time + 1) * repeat->time, key.id}, message);
+        const WallTime next = key.due + ((shard.now - key.due) / repeat->time + 1) * repeat->time;
+        timers.add({next, key.id}, message);
+        shard.timers.note_delay(next, repeat->time);
         timers.skip_ids_to(last_id);
     }
     return message;

@@ -38,10 +38,25 @@ Duration time_used_by(const Process& process, const TimeAccounts& accounts) {
 
 }  // namespace
 
-WallTime Planner::next_work(ShardState& shard) const {
-    if (shard.hold) return WallTime::max();
+Planner::Due Planner::next_work(ShardState& shard) const {
+    if (shard.hold) return {};
+    Due due = next_timer(shard);
+    due.bring_forward_to(next_other_work(shard));
+    return due;
+}
+
+// An entry costs five disks and three nodes far more than a timer does. So a shard that has nothing but long timers
+// logs one Tick in each step, and all shards do at the same moment (journal/idle-shards.md).
+Planner::Due Planner::next_timer(const ShardState& shard) const {
+    constexpr Duration step = std::chrono::milliseconds(50);
+    const WallTime due = shard.holds_timers() ? WallTime::max() : shard.timers.next_due();
+    if (due <= std::max(ticked_at_, shard.timers.punctual_through())) return {due, due};
+    return {due, std::max(due, ticked_at_ - ticked_at_.time_since_epoch() % step + step)};
+}
+
+WallTime Planner::next_other_work(ShardState& shard) const {
     if (shard.is_deleting_producers()) return shard.now;
-    WallTime next = shard.holds_timers() ? WallTime::max() : shard.timers.next_due();
+    WallTime next = WallTime::max();
     if (shard.broadcasts) next = std::min(next, next_broadcast_step(shard));
     if (shard.roll_call) next = std::min(next, is_spreading_a_table(shard) ? shard.now : next_roll_call(shard));
     if (shard.expects_deploy()) next = std::min(next, next_count_of_leases(shard));
@@ -54,6 +69,7 @@ WallTime Planner::next_work(ShardState& shard) const {
 void Planner::note_entry(const Turn& turn) {
     pace_.on_entry(turn.shard.now, turn.ticked);
     if (!turn.ticked) return;
+    ticked_at_ = turn.shard.now;
     if (turn.has_old_rules) old_.learn(turn.old);
     if (turn.round.members == 0) return;
     members_ = std::clamp(2 * turn.round.served, fewest_members, most_members);

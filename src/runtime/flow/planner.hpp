@@ -10,8 +10,14 @@ namespace tandem::runtime {
 
 class Planner {
 public:
-    // When the shard next has work for a Tick.
-    [[nodiscard]] WallTime next_work(ShardState& shard) const;
+    // When the shard next has work for a Tick, and how long that may wait for another event (from_node::Wake).
+    struct Due {
+        WallTime at = WallTime::max();
+        WallTime latest = WallTime::max();
+
+        void bring_forward_to(WallTime time) { *this = {std::min(at, time), std::min(latest, time)}; }
+    };
+    [[nodiscard]] Due next_work(ShardState& shard) const;
     // Whether so many timers have been set since the last plan that its Tick could be long.
     [[nodiscard]] bool is_outdated(const ShardState& shard) const {
         return shard.timers.insertions() - insertions_ >= limits::timer_runs_per_tick;
@@ -31,12 +37,15 @@ private:
         friend auto operator<=>(const Candidate&, const Candidate&) = default;
     };
 
+    [[nodiscard]] Due next_timer(const ShardState& shard) const;
+    [[nodiscard]] WallTime next_other_work(ShardState& shard) const;
     std::vector<Candidate> find_candidates(ShardState& shard, const TimeAccounts& accounts);
     void name_members(std::vector<Candidate> candidates, Agenda& agenda) const;
     [[nodiscard]] std::size_t room_for_broadcasts(const ShardState& shard) const;
 
     TickPace pace_;
     std::uint64_t insertions_ = 0;
+    WallTime ticked_at_;
     WallTime rest_ends_;  // No round begins before then.
     std::size_t members_ = fewest_members;
     std::uint64_t rounds_ = 0;

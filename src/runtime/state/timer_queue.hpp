@@ -40,12 +40,21 @@ public:
     [[nodiscard]] static bool comes_up_in_time(const Process& process);
     // No timer is due before this.
     [[nodiscard]] WallTime next_due() const;
+    // For each timer that is set or repeats. Like ranks, this affects only when a primary asks for its Ticks.
+    void note_delay(WallTime due, Duration delay) {
+        if (delay < shortest_patient_delay) [[unlikely]]
+            punctual_through_ = std::max(punctual_through_, due);
+    }
+    // Timers that are due later were set so long ahead that a few milliseconds mean little to them.
+    [[nodiscard]] WallTime punctual_through() const { return punctual_through_; }
 
     // A rank has the time in microseconds, up to the year 2255, and then the highest bits of an id. Those are random,
     // so a Tick can take a share of the timers that are due at one instant.
     static constexpr unsigned id_bits_in_rank = 11;
 
 private:
+    static constexpr Duration shortest_patient_delay = std::chrono::seconds(1);
+
     static bool surely_ranks_above(TimerKey key, std::uint64_t rank) {
         return rank != LeastTree::none &&
                key.due.time_since_epoch().count() > static_cast<std::int64_t>(rank >> id_bits_in_rank);
@@ -57,6 +66,7 @@ private:
     ProcessTable& processes_;
     std::uint64_t insertions_ = 0;
     std::uint64_t prefetched_rank_ = 0;
+    WallTime punctual_through_;
 };
 
 }  // namespace tandem::runtime
