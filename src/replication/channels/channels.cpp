@@ -24,6 +24,7 @@ bool Channels::has_room_in_flight() {
     in_flight_.drop_confirmed();
     if (in_flight_.bytes() < lane_.tuning.window_bytes / 4) return true;
     open_channels_owing(in_flight_.middle());
+    in_flight_.drop_confirmed();
     return in_flight_.bytes() < lane_.tuning.window_bytes / 2;
 }
 

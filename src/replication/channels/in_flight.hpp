@@ -4,7 +4,7 @@
 #pragma once
 
 #include <limits>
-#include <optional>
+#include <vector>
 
 #include "base/fifo.hpp"
 #include "base/shrinker.hpp"
@@ -18,8 +18,8 @@ public:
     struct Receiver {
         SendNumber last_sent = 0;  // Zero if that is confirmed.
         SendNumber unconfirmed_from = 0;
-        std::uint64_t first_byte = 0;  // Of all that the queue has had. Its earlier sends are confirmed or handed over.
-        Instant owes_since;            // It has confirmed nothing new since then.
+        std::uint64_t last_byte = 0;  // Where that send begins, among all that the queue has had.
+        Instant owes_since;           // It has confirmed nothing new since then.
     };
 
     static constexpr SendNumber none = std::numeric_limits<SendNumber>::max();
@@ -36,7 +36,11 @@ public:
 
     // Returns the number of the send before it to that shard, or zero if that is confirmed.
     SendNumber add(const output::Send& send, Instant now) {
-        const Head head{send.number, send.to, static_cast<std::uint32_t>(send.payload.size())};
+        Receiver& receiver = receivers_[send.to];
+        const std::uint64_t byte = dropped_bytes_ + sends_.size();
+        if (receiver.last_sent == 0) receiver = {0, send.number, byte, now};
+        const std::uint64_t back = byte - std::exchange(receiver.last_byte, byte);
+        const Head head{send.number, static_cast<std::uint32_t>(back), static_cast<std::uint32_t>(send.payload.size())};
         const std::size_t size = sizeof head + head.size;
         char* const at = sends_.reserve(size);
         std::memcpy(at, &head, sizeof head);
@@ -45,9 +49,6 @@ public:
         if (batches_.empty() || batches_.back().sent_at != now) batches_.push_back({.sent_at = now});
         batches_.back().bytes += size;
         batches_.back().highest = std::max(batches_.back().highest, send.number);
-
-        Receiver& receiver = receivers_[send.to];
-        if (receiver.last_sent == 0) receiver = {0, send.number, dropped_bytes_ + sends_.size() - size, now};
         return std::exchange(receiver.last_sent, send.number);
     }
 
@@ -81,28 +82,26 @@ public:
     // Calls `take(send, owes_since)` with each unconfirmed send to the receivers for which `is_chosen(shard, receiver)`
     // holds, in order, and then has none to those.
     void hand_over(const auto& is_chosen, const auto& take) {
-        std::vector<std::optional<Receiver>> chosen;
+        std::vector<output::Send> sends;
         for (ShardId to = 0; to < receivers_.all().size(); ++to) {
             if (receivers_[to].last_sent == 0 || !is_chosen(to, receivers_[to])) continue;
-            chosen.resize(receivers_.all().size());
-            chosen[to] = std::exchange(receivers_[to], {});
+            const Receiver receiver = std::exchange(receivers_[to], {});
+            for (std::uint64_t byte = receiver.last_byte; byte >= dropped_bytes_;) {
+                const char* const at = sends_.data() + (byte - dropped_bytes_);
+                const auto head = word_at<Head>(at);
+                if (head.number < receiver.unconfirmed_from) break;
+                sends.push_back({to, head.number, {at + sizeof head, head.size}});
+                if (head.back == 0) break;
+                byte -= head.back;
+            }
+            for (; !sends.empty(); sends.pop_back()) take(sends.back(), receiver.owes_since);
         }
-        if (chosen.empty()) return;
-        for (std::size_t at = 0; at != sends_.size();) {
-            const auto head = word_at<Head>(sends_.data() + at);
-            const std::optional<Receiver>& receiver = chosen[head.to];
-            if (receiver && dropped_bytes_ + at >= receiver->first_byte && head.number >= receiver->unconfirmed_from)
-                take(output::Send{head.to, head.number, sends_.view().substr(at + sizeof head, head.size)},
-                     receiver->owes_since);
-            at += sizeof head + head.size;
-        }
-        drop_confirmed();
     }
 
 private:
     struct Head {
         SendNumber number;
-        ShardId to;
+        std::uint32_t back;  // Bytes to the same receiver's send before it. Zero if that was confirmed by then.
         std::uint32_t size;
     };
     // The sends of one turn.
