@@ -46,22 +46,13 @@ bool Inputs::has_sent_any() const {
                                [](const Call& call) { return call.to != nullptr && call.first_sent != WallTime{}; });
 }
 
-Inputs::Process& Inputs::process_named(std::string_view name) {
-    if (const auto known = by_name_.find(name); known != by_name_.end()) return *known->second;
-    Process& process = processes_.emplace_back(Process{.name = std::string(name)});
-    by_name_.emplace(process.name, &process);
-    return process;
-}
-
-void Inputs::add(std::string_view process, ByteView message, Client::OnOutcome done, ByteView key) {
+void Inputs::stage(std::string_view process, ByteView message, Client::OnOutcome done, ByteView key) {
+    if (end_staged_ - first_staged_ == staged_.size()) add_first_staged();
     if (free_.empty()) free_.push_back(&calls_.emplace_back(Call{.id = static_cast<std::uint32_t>(calls_.size())}));
     Call& call = *free_.back();
     free_.pop_back();
-    Process& to = process_named(process);
-    if (to.first == nullptr && to.producer != &latest_producer()) change_producer(to);
-    call.to = &to;
+    if (!free_.empty()) prefetch_bytes(free_.back(), sizeof(Call));
     call.key = key.empty() ? nullptr : std::make_unique<std::string>(key);
-    call.seq = call.key ? 0 : ++to.numbered;
     call.order = ++added_;
     call.next = nullptr;
     call.status.reset();
@@ -72,6 +63,23 @@ void Inputs::add(std::string_view process, ByteView message, Client::OnOutcome d
     call.done = std::move(done);
     bytes_ += message.size();
 
+    Staged& staged = staged_[end_staged_++ % staged_.size()];
+    staged.call = &call;
+    staged.process = process;
+    staged.hash = NameIndex<Process>::hash_of(process);
+    by_name_.expect(staged.hash);
+    if (const std::size_t half = staged_.size() / 2; end_staged_ - first_staged_ > half)
+        by_name_.expect_next(staged_[(end_staged_ - half - 1) % staged_.size()].hash);
+}
+
+void Inputs::add_first_staged() {
+    const Staged& staged = staged_[first_staged_++ % staged_.size()];
+    Process& to = by_name_.find(staged.process, staged.hash,
+                                [&]() -> Process& { return processes_.emplace_back(Process{.name = staged.process}); });
+    if (to.first == nullptr && to.producer != &latest_producer()) change_producer(to);
+    Call& call = *staged.call;
+    call.to = &to;
+    call.seq = call.key ? 0 : ++to.numbered;
     (to.first == nullptr ? to.first : to.last->next) = &call;
     to.last = &call;
     if (to.unsent == nullptr) to.unsent = &call;

@@ -8,7 +8,7 @@
 // An input with a key takes no number, so nothing in the cluster keeps it in order. It travels alone for its process.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <array>
 #include <deque>
 #include <limits>
 #include <memory>
@@ -16,6 +16,7 @@
 #include "client/catalogue.hpp"
 #include "client/credits.hpp"
 #include "client/failures.hpp"
+#include "client/name_index.hpp"
 
 namespace tandem::client {
 
@@ -33,7 +34,16 @@ public:
     [[nodiscard]] bool has_sent_any() const;
 
     // With an empty key, the input gets a number.
-    void add(std::string_view process, ByteView message, Client::OnOutcome done, ByteView key = {});
+    void add(std::string_view process, ByteView message, Client::OnOutcome done, ByteView key = {}) {
+        stage(process, message, std::move(done), key);
+        add_staged();
+    }
+    // The same, but the latest few wait for `add_staged` while their processes are fetched from memory. They count in
+    // `size` and `bytes`, and otherwise it is as if they had not been added yet.
+    void stage(std::string_view process, ByteView message, Client::OnOutcome done, ByteView key = {});
+    void add_staged() {
+        while (first_staged_ != end_staged_) add_first_staged();
+    }
 
     // Sends everything that has no outcome to a new gateway.
     void attach(Outbox& outbox);
@@ -63,7 +73,7 @@ private:
         std::uint32_t copies = 0;  // Sent to this gateway and not yet answered.
         std::uint64_t seq = 0;
         std::uint64_t order = 0;  // Rises from call to call.
-        Process* to = nullptr;    // Null while the call is free.
+        Process* to = nullptr;    // Null while the call is free or staged.
         Call* next = nullptr;
         std::optional<Outcome::Status> status;
         bool is_uncompared = false;            // The shard could not tell which input had used its number.
@@ -91,7 +101,13 @@ private:
         bool has_expired = false;  // Nothing is sent until every copy is answered, and it has a new producer.
     };
 
-    Process& process_named(std::string_view name);
+    struct Staged {
+        Call* call = nullptr;
+        std::string process;
+        NameIndex<Process>::Hash hash = 0;
+    };
+
+    void add_first_staged();
     Call* take_answered(CallId id);
     void transmit(Process& process, std::size_t most);
     void await_credit(Process& process);
@@ -117,7 +133,10 @@ private:
     std::vector<Call*> free_;
     std::vector<const Call*> expected_;
     std::deque<Process> processes_;
-    boost::unordered_flat_map<std::string_view, Process*, std::hash<std::string_view>> by_name_;
+    NameIndex<Process> by_name_;
+    std::array<Staged, 8> staged_;  // A ring.
+    std::uint64_t first_staged_ = 0;
+    std::uint64_t end_staged_ = 0;
     std::deque<Process*> retrying_;
     Credits<Process*> credits_;
     std::size_t bytes_ = 0;

@@ -53,7 +53,7 @@ void Session::submit(std::string_view process, const LocalType& type, ByteView m
         wait_until([this] { return has_room(); }, Kind::unavailable);
     }
     catalogue_.use(type, boxes_.current() == nullptr ? nullptr : &boxes_.current()->outbox());
-    inputs_.add(process, message, std::move(done), key);
+    inputs_.stage(process, message, std::move(done), key);
 }
 
 void Session::require_no_callback() const {
@@ -95,6 +95,7 @@ void Session::poll(Duration wait, Sending sending) {
 
 // Returns whether anything happened that the caller may be waiting for.
 bool Session::turn(Instant now, Sending sending) {
+    inputs_.add_staged();
     in_turn_ = true;
     if (failures_.empty()) {
         queries_.resume();
@@ -114,6 +115,7 @@ bool Session::turn(Instant now, Sending sending) {
         is_eventful = is_eventful || inputs_.size() != before;
     }
     in_turn_ = false;
+    inputs_.add_staged();
     if (boxes_.current() != nullptr) send_if_due(*boxes_.current(), now, sending);
     return tend_boxes(now) || is_eventful;
 }

@@ -36,8 +36,9 @@ public:
     Catalogue& catalogue() { return catalogue_; }
     Failures& failures() { return failures_; }
     Inputs& inputs() { return inputs_; }
-    Queries& queries() { return queries_; }
-    Consumers& consumers() { return consumers_; }
+    // What is then asked goes behind the inputs so far.
+    Queries& queries() { return inputs_.add_staged(), queries_; }
+    Consumers& consumers() { return inputs_.add_staged(), consumers_; }
     [[nodiscard]] const Boxes& boxes() const { return boxes_; }
     [[nodiscard]] const std::string& producer() const { return inputs_.latest_producer(); }
 
