@@ -72,7 +72,8 @@ public:
         end_retirement();
     }
 
-    // Starts to fetch the call from memory, if there is one.
+    // Start to fetch from memory where a call is, and a little later the call, if there is one.
+    void expect_number(std::uint64_t number) { prefetch_lines<1>(&place_of(number)); }
     void expect(std::uint64_t number) {
         if (const CallSlot slot = place_of(number); slot != no_slot) fetch(slot);
     }
@@ -80,7 +81,7 @@ public:
 private:
     static constexpr CallSlot page_size = 256;
     static constexpr std::size_t pages_always_kept = 64;
-    static constexpr std::size_t fetched_ahead = 3;
+    static constexpr std::size_t fetched_ahead = 6;
 
     CallSlot& place_of(std::uint64_t number) { return ring_[number & (ring_.size() - 1)]; }
 

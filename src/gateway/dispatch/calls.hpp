@@ -94,6 +94,7 @@ public:
         prefetch_lines<2>(&shards_[shard_of(process)]);
         newest_in_series_.expect(series_of(process, producer));
     }
+    void expect_answer_later(RequestId id) { slots_.expect_number(id >> Attempts::bits); }
     void expect_answer(RequestId id);
     // A little after that, when the call itself has been fetched.
     void expect_answer_next(RequestId id);

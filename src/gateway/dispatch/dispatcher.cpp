@@ -9,7 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t fetched_ahead = 4;  // Answers, for each of the two steps.
+constexpr std::size_t fetched_ahead = 4;  // Answers, for each of the three steps.
 
 }  // namespace
 
@@ -21,6 +21,7 @@ void Dispatcher::deliver(ByteView frames) {
     std::span<const RequestId> coming = answer_ids_;
     for (const RequestId id : coming.first(std::min(coming.size(), 2 * fetched_ahead))) calls_.expect_answer(id);
     const auto on_answer = [&](const to_gateway::Answer& frame) {
+        if (coming.size() > 4 * fetched_ahead) calls_.expect_answer_later(coming[4 * fetched_ahead]);
         if (coming.size() > 2 * fetched_ahead) calls_.expect_answer(coming[2 * fetched_ahead]);
         if (coming.size() > fetched_ahead) calls_.expect_answer_next(coming[fetched_ahead]);
         coming = coming.subspan(1);
