@@ -63,13 +63,46 @@ On 24 machines in three sites, with both limits, an event took 157 bytes in plac
 - That mispredicted loops were the cause. Storing the numbers pattern by pattern, so that each loop has one length, made both directions slower. The cost is instructions.
 - That Zstandard would be worth its time on snapshots. It leaves 57% of one at 240 MB a second, and its quickest level 58%, since a third of a meter's record is random. Snapshots' chunks just pass through the same packer, which gives them to LZ4.
 
+## Masks in place of ranges
+
+On 24 machines the form then took 40% of a lane in a storm, and the lanes were the limit. Each digit had cost a multiplication, and each number a loop whose length the processor could not predict.
+Now a pattern is its first piece and a mask of the bits in which the others differ. `pext` and `pdep` gather and scatter eight bytes at a time. The cuts are inlined, so each kind of piece has branches of its own, and a packet's frames are parsed once.
+
+The samples are synthetic, in the shape of 24 machines with 192 shards, but for the last, which is from a run on one machine. Times are the least of nine or more passes on one core of a busy machine, whose speed wandered by a third.
+
+| For an event | Events in one | Bytes, before; after | Writing, ns | Reading, ns |
+|---|---|---|---|---|
+| A calm entry | 312 | 22.5; 22.6 | 237; 102 | 116; 52 |
+| A calm packet, with its answers and confirmations | 52 | 31.1; 30.2 | 422; 209 | 183; 81 |
+| An entry in the storm | 1,990 | 15.7; 16.5 | 151; 63 | 78; 38 |
+| A packet in the storm | 747 | 17.9; 18.2 | 143; 104 | 66; 45 |
+| A recorded entry | 1,634 | 13.6; 14.4 | 114; 52 | 53; 27 |
+
+We had expected a tenth more bytes, since a digit now takes 4 bits and not 3.3. But a mask also leaves out constant *low* bits, as of times and ids, which a range could not. Part of the writing's gain is that LZ4 is now tried in one entry of 64, not 16.
+
+| Also tried or weighed | Verdict |
+|---|---|
+| Naming a piece's pattern with no branch | Writing was about a tenth quicker, and reading a quarter slower, since each piece then waits for four loads in a row |
+| No variants by varints for an input's message | Kept. It saves 0.1 to 0.3 bytes, since one random byte had doubled the patterns |
+| Transposing 16 pieces into planes of bits, with SSE2 alone | Reasoned. It needs no second way for old processors, but most of a packet's patterns have under ten pieces |
+
+A processor without BMI2 takes the bits one by one, and writes the same bytes. That way was not timed, and nor were AMD's processors before Zen 3, on which the two instructions are slow.
+
+## Entries that a member has missed
+
+An entry under 512 bytes is not compressed, and a quiet shard has few others. They were most of what a returning box was sent. So 32 or more short entries that a member has missed go as one LZ4 block, in a `PackedAppend`, which made them about 40% smaller.
+Entries that are sent as they are logged never do, so no commit waits for it. A block holds at most 256 KiB, which bounds both the sender's turn and what a false length can make the receiver allocate.
+The receiver at first clamped a greater length to that. It now drops the frame, as it does any block that does not yield exactly its length, and the next probe brings the entries again (`tests/replication/packed_append_test.cpp`).
+
 ## What is left
 
-[One beat](one-beat.md) has since saved 20 to 30 bytes. [Bundles](cost-of-an-input.md) were not built, since they would hold too few inputs.
+[One beat](one-beat.md) has since saved 20 to 30 bytes. [Bundles](bundles.md) save time and no bytes. On 24 machines an event now takes 146 to 157 bytes in the calm and 83 in the storm's second, so **both targets are missed.**
+Of the calm's, the log is 92, inputs and letters about 22, and spares' snapshots the rest. So with no snapshots at all it would still be over 110.
 
 | Step | Bytes for an event, reasoned |
 |---|---|
 | A short number for each producer in each shard. A producer's id now appears once in an entry for about every second input | 10 |
 | One digest's byte for an event in place of two | 4 |
 | Patterns that outlive a packet. A link's packet has about 70 frames, and declares its patterns anew | 7 |
+| Leaving a request's gateway and id out of the log. Only an input that waits needs them on a backup | 12 |
 | Snapshots in the compact form, which needs cuts from the runtime, and fewer of them | 25 |

@@ -19,6 +19,8 @@ So even free gateways and half the lanes would give only a quarter more events f
 
 ## Bundles were not built
 
+[They have been since,](bundles.md) between lanes.
+
 The plan was for inputs to travel from the client to the log in bundles with one answer. A bundle can hold only what goes from one gateway to one shard in one beat.
 
 | At the full rate, with 192 shards, 48 gateways and 240 clients (reasoned) | Inputs |
@@ -66,6 +68,5 @@ Neither was timed on the grid or with inputs of 16 KiB.
 |---|---|
 | A short number for each producer in a shard | About 10 bytes for an event (reasoned). The table would be part of each snapshot, and `tandem inputs` would need one to read a log |
 | One byte for an event's digest | 4 bytes, for a check that misses one difference in 256 |
-| The C++ client's search by name | A third of the generator's time, in cache misses. `send` would have to stage a few inputs to fetch ahead |
-| `PacketPacker` parses each frame twice | 2% of a lane |
-| A shard that has only timers still logs an entry in each beat | 768 such shards took 17 cores in 0.6.1, and were not measured again. A timer could be given slack in proportion to its delay, so that a shard logs about 20 entries a second. The lane does not know the delays, so that belongs in the runtime |
+
+The C++ client's search by name and the packer's second parsing have [since been dealt with](bundles.md), and so have [shards that have only timers](idle-shards.md).

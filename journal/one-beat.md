@@ -63,7 +63,7 @@ A small cluster pays for that: its p50 rises by 20 ms or more, for a tenth of it
 
 ## One packet to each box
 
-Two boxes of two lanes sent each other four packets in a beat. Now a lane sends one to the lane of its own number, which hands on the rest over the box's own link. The frames of both lanes also share their patterns.
+Two boxes of two lanes sent each other four packets in a beat. Now a lane sends one to the lane of its own number, which hands on the rest over the box's own link, or since [in memory](bundles.md). The frames of both lanes also share their patterns.
 
 Handing over in the sender would make one lane wait for the other's release (reasoned). Shared memory in place of the local link would save a few small packets that never reach the device, and would need a bound of its own.
 A lane never goes back to the direct way, since its frames would overtake those that are being handed on, and the gap would cost a probe's 200 ms just when a failover has broken the beat.
@@ -78,6 +78,22 @@ The lanes' counters at first included what was handed on, and showed 40 bytes to
 A C++ client that polls without a pause, and has 32 inputs under way, now holds further ones for a sixth of its answers' time, and at most 8 ms. On the wide cluster, in turn and twice each, the generator took 3.4 and 3.5 cores in place of 3.8.
 That includes fetching its calls ahead of their answers. The cluster's cores did not move, since a packet there costs little. The p50 was 115 and 119 ms against 115, and the p99 143 and 147 against 139.
 A gateway could tell its clients the beat's phase, so that holding cost nothing. That needs a frame in four libraries, and was not built.
+
+A later comparison on one quiet machine in one zone (`--boxes 6 --nodes 4 --processes 10260000 --storms 3 --seconds 12`) asked whether the beat had raised the p99, which one run had shown at 78 ms against 0.6.1's 55.
+The short beat is unchanged since 0.6.1. It was the holding that cost about 10 ms in each of three turns, and saved no core. So a client now holds only while answers take over 30 ms, and for a third of the excess.
+
+| In turn, three times | p99, ms | Cores |
+|---|---|---|
+| 0.6.1 | 197, 123, 96 | 17.4, 15.4, 16.8 |
+| Holding for a sixth of the answers' time | 94, 70, 90 | 12.2, 11.1, 12.3 |
+| No holding | 80, 59, 82 | 11.3, 11.2, 11.0 |
+| No holding, and entries with LZ4 alone | 270, 119, 250 | 11.3, 11.9, 11.5 |
+
+## Turns within a beat
+
+Between the closing and the release, a lane took a turn whenever a packet had come and 0.4 ms had passed. Each turn is a sleep, a poll and two or three reads, and often a write to the journal.
+With 1.2 ms between turns, the lanes of [the wide cluster](bundles.md#what-each-change-gained) took 4.6, 4.5 and 4.6 cores in place of 5.6, 5.7 and 6.3. The p99 was 143, 143 and 152 ms against 139, 143 and 147, which is one step of the histogram in two of three turns.
+A lane now rests for a twelfth of the beat, and at most 2 ms.
 
 ## Wrong guesses
 
