@@ -22,6 +22,7 @@ constexpr Protocol ended_asks = protocol_of_0_7;        // An ask can be ended, 
 constexpr Protocol brief_pages = protocol_of_0_7;       // A reader can ask for only a little of its backlog.
 constexpr Protocol queries = protocol_of_0_7;           // A cut can be opened for a query.
 constexpr Protocol placed_keys = protocol_of_0_7;       // An input's idempotency key follows its process in a split.
+constexpr Protocol buried_names = protocol_of_0_7;      // A broadcast is not for the names that have ended.
 
 // What boxes send and store.
 constexpr Protocol compact_entries = protocol_of_0_7;    // An entry's events have their compact form.

@@ -422,6 +422,10 @@ struct Reused {
 // The input has been applied, but its reply must wait for other large answers. Send it again to get the reply.
 struct Withheld {};
 
+// From `since::mailboxes` on: the input waits in its process's mail. Its true answer follows unasked, unless that is
+// lost.
+struct Queued {};
+
 // As Busy, but for longer than a gateway should wait.
 struct Full {
     ByteView detail;
@@ -493,12 +497,13 @@ struct NeedsPurge {
 // From protocol 9 on. The shard has done a part of a long job, and does the next part when it gets the request again.
 struct Unfinished {};
 
-using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, State, Subscribed, Records, Reminder,
-                         Renewed, Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut,
-                         CutPage, Restoring, Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable, Followed,
-                         TableList, Pauses, MayBeRepeat, Uncompared, Expired, Switched, Unfinished, CallsTaken,
-                         CallsWait, CallTotals, ProducersPosition, ResumeTally, FollowedWithNotes, NeedsPurge, Remains,
-                         ErasedEarlier, Unvouched, Settling, ErasedInRestore, Waiting, Branches, FollowedOnBranch>;
+using Any =
+    std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, State, Subscribed, Records, Reminder, Renewed,
+                 Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut, CutPage, Restoring,
+                 Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable, Followed, TableList, Pauses,
+                 MayBeRepeat, Uncompared, Expired, Switched, Unfinished, CallsTaken, CallsWait, CallTotals,
+                 ProducersPosition, ResumeTally, FollowedWithNotes, NeedsPurge, Remains, ErasedEarlier, Unvouched,
+                 Settling, ErasedInRestore, Waiting, Branches, FollowedOnBranch, Queued>;
 
 }  // namespace answer
 }  // namespace tandem

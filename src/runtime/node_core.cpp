@@ -463,7 +463,7 @@ private:
 
     void wipe_what_was_dropped() {
         workspace_.spill.wipe_free_pages();
-        is_wiping_ = records().has_any_on_disk();
+        is_wiping_ = records().memory().on_disk != 0;
     }
 
     runtime::Workspace workspace_;  // Before the copies, whose processes need its modules to the end.

@@ -313,6 +313,27 @@ TEST_F(CallsTest, AWithheldReplyIsFetchedOnceItsClientHasRoom) {
     EXPECT_THAT(outcomes->seen, ElementsAre("1 saved"));
 }
 
+TEST_F(CallsTest, AQueuedInputIsNotSentAgainAndHoldsUpNoLaterOne) {
+    send_through(1);
+    rig.answer(id_of[1], answer::Queued{});
+    EXPECT_TRUE(send(2));
+    EXPECT_THAT(sent(), ElementsAre(2));
+    rig.answer(id_of[2], answer::Queued{});
+    rig.pass(900ms);
+    EXPECT_THAT(sent(), IsEmpty());
+    for (const std::uint64_t seq : {1, 2}) rig.answer(id_of[seq], answer::Saved{});
+    EXPECT_THAT(outcomes->seen, ElementsAre("1 saved", "2 saved"));
+}
+
+TEST_F(CallsTest, QueuedInputsWhoseAnswersDoNotComeAreSentAgain) {
+    send_through(2);
+    for (const std::uint64_t seq : {1, 2}) rig.answer(id_of[seq], answer::Queued{});
+    for (int step = 0; step < 70; ++step) rig.pass(20ms);
+    EXPECT_THAT(sent(), ElementsAre(1, 2));
+    for (const std::uint64_t seq : {1, 2}) rig.answer(id_of[seq], answer::Duplicate{});
+    EXPECT_THAT(outcomes->seen, ElementsAre("1 saved", "2 saved"));
+}
+
 TEST_F(CallsTest, AReplyThatStaysWithheldKeepsNoCallWaitingForGood) {
     EXPECT_TRUE(send(1));
     EXPECT_TRUE(send(2));

@@ -52,8 +52,8 @@ TEST_F(Answers, NoneIsAcknowledgedWhileAResumedProcessHasInputsToRun) {
     rig.run(b, {{send_each, 3000, a}, {toil, 1000}});
     skip();
     restart_from_snapshots();
-    EXPECT_TRUE(is<answer::Withheld>(submit(1, refusing)));
-    EXPECT_TRUE(is<answer::Withheld>(submit(0, asking)));
+    EXPECT_TRUE(is<answer::Queued>(submit(1, refusing)));
+    EXPECT_TRUE(is<answer::Queued>(submit(0, asking)));
     EXPECT_TRUE(is<answer::Busy>(submit(2, asking)));
     for (int tick = 0; tick < 2; ++tick) rig.tick(0);
     EXPECT_TRUE(has(submit(1, refusing), Kind::refused));

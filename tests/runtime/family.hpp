@@ -12,13 +12,14 @@ struct Family {
     static constexpr ShardId child_id = shard_count;
 
     // The parent is shard 0, loaded from that snapshot.
-    Family(ByteView snapshot, Position position, WallTime time, const ColdOptions& cold = {})
+    Family(ByteView snapshot, Position position, WallTime time, const ColdOptions& cold = {},
+           bool checks_indexes = true)
         : now(time),
           workspace(NodeOptions{.shard_count = shard_count,
                                 .first_module = first_version,
                                 .modules = test_module,
                                 .cold = cold,
-                                .checks_indexes = true}) {
+                                .checks_indexes = checks_indexes}) {
         parent.position = position;
         runtime::load_snapshot(parent, snapshot, workspace);
         child.id = child_id;

@@ -75,9 +75,8 @@ TEST(Directory, AgreesWithAListThroughGrowthAndRemovals) {
         }
         const auto place = static_cast<std::size_t>(known - expected.begin());
         ASSERT_EQ(directory.find(name, hash64(name)), place);
-        ASSERT_EQ(directory.find_by_hash(hash64(name)), place);
         ASSERT_EQ(directory.name_at(place), name);
-        directory.remove(place);
+        directory.remove(place, expected.back());
         *known = expected.back();
         expected.pop_back();
     }

@@ -67,16 +67,55 @@ TEST_F(Scheduler, ABurstOfQuickEventsWaitsForNothingAndLogsNothing) {
 
 TEST_F(Scheduler, AnInputThatWaitsIsAnsweredOnlyOnceItHasRun) {
     make_slow(a);
-    EXPECT_TRUE(is<answer::Withheld>(submit(a, 1, {{add, 1}, {reply}})));
-    EXPECT_TRUE(is<answer::Busy>(submit(a, 2, {{add, 1}})));
+    EXPECT_TRUE(is<answer::Queued>(submit(a, 1, {{add, 1}, {reply}})));
     EXPECT_TRUE(is<answer::Saved>(rig.run(beside_a, {})));
     rig.restart(0);
     restart_from_snapshots();
-    EXPECT_TRUE(is<answer::Withheld>(submit(a, 1, {{add, 1}, {reply}})));
+    EXPECT_TRUE(is<answer::Queued>(submit(a, 1, {{add, 1}, {reply}})));
+    const std::uint64_t repeat = rig.last_id();
     rig.work_off();
+    EXPECT_EQ(decode_message<Report>(std::get<answer::Duplicate>(rig.answers_to(repeat).back()).reply),
+              (Report{1, ""}));
     EXPECT_EQ(decode_message<Report>(reply_in(submit(a, 1, {{add, 1}, {reply}}))), (Report{1, ""}));
     EXPECT_TRUE(is<answer::Saved>(submit(a, 2, {{add, 1}})));
     EXPECT_EQ(rig.state(a).total, 2);
+}
+
+TEST_F(Scheduler, AMomentsWorthOfInputsWaitsInOrderAndEachIsAnsweredUnasked) {
+    ASSERT_TRUE(is<answer::Saved>(submit(a, 1, {})));
+    make_slow(a);
+    std::vector<std::uint64_t> ids;
+    while (is<answer::Queued>(submit(a, 2 + ids.size(), {{add, 1}, {reply}}))) {
+        ids.push_back(rig.last_id());
+        ASSERT_LT(ids.size(), 10);
+    }
+    EXPECT_GT(ids.size(), 2);
+    EXPECT_TRUE(is<answer::Duplicate>(submit(a, 1, {}))) << "it has run, whatever waits now";
+    rig.work_off();
+    for (std::int64_t total = 0; const std::uint64_t id : ids) {
+        const answer::Saved pushed = std::get<answer::Saved>(rig.answers_to(id).back());
+        EXPECT_EQ(decode_message<Report>(pushed.reply), (Report{++total, ""}));
+    }
+}
+
+TEST_F(Scheduler, NoInputJoinsThoseThatAMessageWaitsBehind) {
+    make_slow(a);
+    ASSERT_TRUE(is<answer::Queued>(submit(a, 1, {{add, 1}})));
+    rig.run(c, {{send, 0, a}, {add, 1}});
+    EXPECT_TRUE(is<answer::Busy>(submit(a, 2, {{add, 1}})));
+    rig.work_off();
+    EXPECT_EQ(rig.state(a).total, 2);
+}
+
+TEST_F(Scheduler, NoLargeReplyToAQueuedInputIsLost) {
+    for (int nth = 0; nth < 70; ++nth) rig.run(a, {{toil, 1000}});
+    std::vector<std::uint64_t> ids;
+    for (std::uint64_t seq = 1; seq <= 20; ++seq) {
+        ASSERT_TRUE(is<answer::Queued>(submit(a, seq, {{reply, 1'000'000}})));
+        ids.push_back(rig.last_id());
+    }
+    rig.work_off();
+    for (const std::uint64_t id : ids) EXPECT_GT(reply_in(rig.answers_to(id).back()).size(), 1'000'000);
 }
 
 TEST_F(Scheduler, AnInputThatWouldWaitIsRefusedIfItCannotBeDecoded) {
@@ -87,7 +126,7 @@ TEST_F(Scheduler, AnInputThatWouldWaitIsRefusedIfItCannotBeDecoded) {
 
 TEST_F(Scheduler, AnInputThatFailsInItsTurnParksItsProcess) {
     make_slow(a);
-    ASSERT_TRUE(is<answer::Withheld>(submit(a, 1, {{fail}})));
+    ASSERT_TRUE(is<answer::Queued>(submit(a, 1, {{fail}})));
     rig.work_off();
     EXPECT_TRUE(notice_in(reply_in(submit(a, 1, {{fail}})), Notice::Kind::parked));
 }
@@ -125,7 +164,7 @@ TEST_F(Scheduler, WhatWaitsAfterSlowInputsIsTheSameOnEveryCopy) {
     const std::string busy = name_on(0, 100);
     rig.run(busy, {});
     for (int nth = 0; nth < 8; ++nth) rig.run(name_on(0, nth), {{toil, 500'000 + nth}});
-    ASSERT_TRUE(is<answer::Withheld>(rig.run(name_on(0, 8), {{toil, 500'000}})));
+    ASSERT_TRUE(is<answer::Queued>(rig.run(name_on(0, 8), {{toil, 500'000}})));
     rig.run(b, {{send_each, 100, busy}, {add, 1}});
     EXPECT_TRUE(rig.snapshot_of(0, true) == rig.snapshot_of(0, false));
     rig.pass(2s);

@@ -21,6 +21,7 @@ enum class Stage : std::uint8_t {
     unplaced,  // Only within a function of Calls.
     in_line,   // For its shard's credit.
     sent,
+    queued,    // In its process's mail. The shard answers once it has run.
     deferred,  // Until its shard's next round of retries.
 };
 
@@ -77,6 +78,8 @@ struct alignas(64) Queue {
     std::array<ShardCredit, kinds_of_input.size()> credits;
     ByteWindow window;
     Instant retry_at;
+    std::uint32_t queued = 0;
+    Instant next_look_at_queued;
 
     ShardCredit& credit(RequestKind kind) { return credits[place_of(kind)]; }
     [[nodiscard]] std::size_t bytes_on_link() const {

@@ -32,7 +32,7 @@ class Caller {
 public:
     virtual ~Caller() = default;
 
-    // Never answer::Busy, Withheld or Uncompared. Views in the answer last until this returns.
+    // Never answer::Busy, Withheld, Queued or Uncompared. Views in the answer last until this returns.
     virtual void on_answer(std::uint64_t tag, const answer::Any& answer) = 0;
     virtual void on_failure(std::uint64_t tag, Failure failure) = 0;
     // Before the acknowledgement of an input that the shard could not compare with the one that used its number.

@@ -172,6 +172,8 @@ private:
     bool absorbs(Slot slot, RequestId id, const answer::Any& answer);
     bool absorbs_answer_to_probe(Slot slot, RequestId id, const answer::Any& answer);
     [[nodiscard]] static const answer::Reused* reuse_before(const Call& call);
+    void note_queued(Call& call);
+    void reopen_series_after(const Call& call);
     void resend_with_producer(Slot first);
     void end_unapplied(Slot slot, RequestId id, const answer::Any& refusal);
     bool closes_gap(const Call& call, const answer::Gap& gap);
@@ -179,6 +181,7 @@ private:
     // Retries and timeouts (calls_again.cpp).
     void defer_from(Slot first);
     void retry_deferred(Queue& queue);
+    void ask_for_queued(Queue& queue);
     [[nodiscard]] bool keeps_its_place(const Call& call) const;
     void expire(ShardId shard);
     void resend_if_overdue(ShardId shard);

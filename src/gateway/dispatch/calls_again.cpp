@@ -45,7 +45,8 @@ void Calls::retry_deferred(Queue& queue) {
         if ((earlier != no_slot && slots_[earlier].stage == Stage::deferred) || call.caller->is_full()) continue;
         if (call.left_of_burst == 0) {
             // Until the last burst has been taken, this one is likely to meet a gap, and so only to fill the log.
-            const bool is_on_trial = earlier != no_slot && call.burst <= Call::first_burst &&
+            const bool is_on_trial = earlier != no_slot && slots_[earlier].stage != Stage::queued &&
+                                     call.burst <= Call::first_burst &&
                                      now_ - slots_[earlier].sent < limits_.first_timeout;
             if (!is_on_trial) call.left_of_burst = call.burst;
             continue;
@@ -57,6 +58,16 @@ void Calls::retry_deferred(Queue& queue) {
         Call& next = slots_[later];
         next.left_of_burst = call.left_of_burst - 1;
         next.burst = next.left_of_burst != 0 ? call.burst : std::min<std::uint16_t>(2 * call.burst, largest_burst);
+    }
+}
+
+// The answer may have been lost, or an operator may have dropped the input.
+void Calls::ask_for_queued(Queue& queue) {
+    queue.next_look_at_queued = now_ + limits_.first_timeout / 4;
+    for (Slot slot = queue.oldest; slot != no_slot && queue.queued > 0; slot = slots_[slot].in_shard.later) {
+        const Call& call = slots_[slot];
+        if (now_ - call.made < limits_.first_timeout) return;
+        if (call.stage == Stage::queued && now_ - call.sent >= limits_.first_timeout) defer_from(slot);
     }
 }
 
@@ -97,6 +108,7 @@ void Calls::tick() {
             resend_if_overdue(shard);
         }
         Queue& queue = shards_[shard];
+        if (queue.queued > 0 && now_ >= queue.next_look_at_queued) ask_for_queued(queue);
         if (queue.deferred > 0 && now_ >= queue.retry_at) retry_deferred(queue);
         if (queue.line) tend_line(queue);
     }
@@ -141,7 +153,7 @@ void Calls::expire(ShardId shard) {
         const bool was_turned_away = call.stage == Stage::deferred && !call.can_have_had_effect();
         if (waited < (was_turned_away ? limits_.busy_patience : limits_.patience) &&
             !(call.is_input() && call.caller->has_left())) {
-            if (call.stage == Stage::deferred) continue;
+            if (call.stage == Stage::deferred || call.stage == Stage::queued) continue;
             break;  // Scanning past it would cost a stopped shard's whole queue on every tick.
         }
         expired.push_back(slot);
@@ -177,7 +189,8 @@ void Calls::resend_if_overdue(ShardId shard) {
     // A queue whose head is being answered is only slow, and sending it again would make it slower.
     if (now_ - queue.advanced_at < timeout) return;
     Slot slot = queue.oldest;
-    while (slot != no_slot && slots_[slot].stage == Stage::in_line) slot = slots_[slot].in_shard.later;
+    while (slot != no_slot && (slots_[slot].stage == Stage::in_line || slots_[slot].stage == Stage::queued))
+        slot = slots_[slot].in_shard.later;
     if (slot == no_slot) return;
     const Call& oldest = slots_[slot];
     if (oldest.stage == Stage::deferred || now_ - oldest.sent < timeout) return;

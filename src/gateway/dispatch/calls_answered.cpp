@@ -36,10 +36,7 @@ bool Calls::take_answer(RequestId id, const answer::Any& answer, const answer::U
     settle_line(call, answer);
     note_taken(call);
     if (call.was_withheld) call.caller->setbacks().fetched_at = now_;
-    if (call.burst < Call::first_burst && call.in_series.later != no_slot) {
-        Call& next = slots_[call.in_series.later];  // Its process takes inputs again.
-        next.burst = next.left_of_burst = Call::first_burst;
-    }
+    reopen_series_after(call);
     const std::uint64_t tag = call.tag;
     if (uncompared != nullptr) call.caller->on_uncompared(tag, uncompared->next);
     const auto* duplicate = std::get_if<answer::Duplicate>(&answer);
@@ -63,13 +60,34 @@ bool Calls::take_answer(RequestId id, const answer::Any& answer, const answer::U
     return true;
 }
 
+// Its process takes inputs again.
+void Calls::reopen_series_after(const Call& call) {
+    if (call.burst >= Call::first_burst || call.in_series.later == no_slot) return;
+    Call& next = slots_[call.in_series.later];
+    next.burst = next.left_of_burst = Call::first_burst;
+}
+
+void Calls::note_queued(Call& call) {
+    if (call.stage != Stage::sent) return;
+    note_taken(call);
+    unplace(call);
+    call.stage = Stage::queued;
+    ++shards_[call.shard].queued;
+    reopen_series_after(call);
+    call.burst = std::max(call.burst, Call::first_burst);  // Or its answer would do that again.
+}
+
 // For any answer but Saved. False if it is the caller's to hear as it is.
 bool Calls::absorbs(Slot slot, RequestId id, const answer::Any& answer) {
     Call& call = slots_[slot];
     if (guard_.is_armed() && absorbs_answer_to_probe(slot, id, answer)) return true;
+    if (std::holds_alternative<answer::Queued>(answer)) {
+        note_queued(call);
+        return true;
+    }
     if (std::holds_alternative<answer::Withheld>(answer)) {
         call.was_withheld = true;
-        // If it waits for a slow process, those behind it are turned away at each repeat.
+        // If it waits for a process that was parked, those behind it are turned away at each repeat.
         if (call.stage == Stage::sent) call.burst = std::max<std::uint16_t>(call.burst / 4, 1);
         defer_from(slot);
         return true;

@@ -15,7 +15,8 @@ void Calls::offer(Slot slot) {
         const Call& earlier = slots_[call.in_series.earlier];
         if (earlier.stage == Stage::deferred || (earlier.stage == Stage::in_line && earlier.caller != call.caller))
             return defer_from(slot);
-        is_light = is_light && earlier.stage == Stage::sent && earlier.kind == RequestKind::light_input;
+        is_light = is_light && (earlier.stage == Stage::queued ||
+                                (earlier.stage == Stage::sent && earlier.kind == RequestKind::light_input));
     }
     if (is_light && has_credit(queue, call, RequestKind::light_input)) return transmit(call, RequestKind::light_input);
     if (!queue.has_line_of(kind) && has_credit(queue, call, kind)) return transmit(call, kind);
@@ -69,6 +70,7 @@ void Calls::transmit(Call& call, RequestKind kind) {
 void Calls::unplace(Call& call) {
     if (call.stage == Stage::sent) return_credit(call);
     if (call.stage == Stage::deferred) --shards_[call.shard].deferred;
+    if (call.stage == Stage::queued) --shards_[call.shard].queued;
     call.stage = Stage::unplaced;
 }
 

@@ -17,7 +17,9 @@ Verdict judge_fault(const LaneContext& lane, const Replica& replica, const Repli
         if (!follower.unbroken || lane.peers.misses(follower.box, lane.now)) continue;
         const bool has_passed =
             follower.executed >= step.index || (follower.fault && follower.fault->index > step.index);
-        if (has_passed && !follower.is_hurried) return Verdict::own_copy_is_at_fault;
+        // If this copy told an event to wait, it may meet here a failure that the other met, and parked, earlier.
+        const bool may_differ = follower.is_hurried || replica.transcripts().may_have_left_out_events();
+        if (has_passed && !may_differ) return Verdict::own_copy_is_at_fault;
         has_one_passed |= has_passed;
         awaits_spare |= follower.only_logs();
         if (has_passed || follower.only_logs()) continue;

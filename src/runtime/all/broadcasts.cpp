@@ -21,9 +21,10 @@ constexpr Duration step_interval = 10ms;
 constexpr std::size_t most_pending = 16;  // One more, and the oldest is finished at once.
 constexpr std::size_t most_pending_if_slow = 256;
 
-Receivers receivers_of(ProcessTable& processes, const letter::Broadcast& broadcast) {
+Receivers receivers_of(ShardState& shard, const letter::Broadcast& broadcast) {
     std::vector<Receivers::Receiver> receivers;
-    for (const std::string_view name : processes.names_under(broadcast.prefix)) {
+    for (const std::string_view name :
+         shard.processes.names_under(broadcast.prefix, shard.protocol >= since::buried_names)) {
         if (stays_in_group(name, broadcast.from) != broadcast.is_for_own_group()) continue;
         const Point point = point_of(name);
         if (broadcast.is_for_own_group() || broadcast.points.range().contains(point))
@@ -196,7 +197,7 @@ void send_broadcast(Turn& turn, Process& author, ByteView prefix, ByteView messa
 
 void on_broadcast(Turn& turn, const letter::Broadcast& broadcast) {
     ShardState& shard = turn.shard;
-    Receivers receivers = receivers_of(shard.processes, broadcast);
+    Receivers receivers = receivers_of(shard, broadcast);
     if (broadcast.is_for_own_group()) {  // The sender's run goes on.
         for (std::size_t place = 0; place < receivers.size(); ++place) {
             if (shard.broadcasts) catch_up_within_run(turn, receivers.name_at(place));

@@ -67,7 +67,9 @@ void index_held_deadlines(ShardState& shard) {
     if (shard.held_groups.empty()) return;
     const ProcessTable& processes = shard.processes;
     processes.peek_at_each(
-        [&](std::size_t place) { return find_held(shard, group_of(processes.name_at(place))) != nullptr; },
+        [&](std::size_t place) {
+            return !processes.is_buried(place) && find_held(shard, group_of(processes.name_at(place))) != nullptr;
+        },
         [&](const Process& process) {
             if (process.has_deadlines()) index_deadlines(shard, process);
         });

@@ -161,6 +161,7 @@ void Image::write_pinned(std::uint64_t unit, Buffer& out) {
 // One at rest has no letters, and no mail unless it is parked.
 bool Image::needs_process(std::size_t place) const {
     const ProcessTable& processes = shard_.processes;
+    if (processes.is_buried(place)) return contents_.is_backup();
     return contents_.is_backup() || !processes.rests(place) || processes.name_at(place).starts_with(contents_.prefix) ||
            (contents_.has_letters() && processes.habit_at(place).is_parked);
 }

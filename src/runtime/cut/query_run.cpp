@@ -37,6 +37,10 @@ QueryRun::QueryRun(const ShardState& shard, ByteView plan, query::SharedBytes he
 bool QueryRun::is_due(std::size_t place) {
     if (!unread_.contains(place)) return false;
     const ProcessTable& processes = shard_.processes;
+    if (processes.is_buried(place)) {
+        unread_.erase(place);
+        return false;
+    }
     const std::string_view name = processes.name_at(place);
     if (same_bytes(name.substr(0, plan_.prefix.size()), plan_.prefix)) {
         const bool rests = processes.rests(place);

@@ -24,7 +24,7 @@ public:
     template <class Answer>
     void on_answer(const Answer& /*answer*/) {
         using namespace answer;  // NOLINT(google-build-using-namespace)
-        if (!is_any_of<Answer, Saved, Duplicate, Uncompared, Withheld, Refused, NotFound, Full>) return;
+        if (!is_any_of<Answer, Saved, Duplicate, Uncompared, Withheld, Queued, Refused, NotFound, Full>) return;
         if (refusal_stops_others_ && is_any_of<Answer, Refused, NotFound, Full>) return;
         if (note_.line == 0 || must_wait()) return;
         if (progress_ == nullptr) return batches_.add({key_, note_.line});

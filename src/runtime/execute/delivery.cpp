@@ -119,16 +119,23 @@ void keep_earliest_timer(Turn& turn, Process& process) {
 }
 
 void handle_first_mail(Turn& turn, Process& process) {
+    const Ties& ties = *process.ties;
+    const auto caller = ties.inputs_in_mail != 0 && ties.mail.front().cause == Cause::input
+                            ? ties.waiting_inputs.caller_of(ties.mail.front().input_id())
+                            : std::nullopt;
     Mail mail = take_mail(process);
     turn.workspace.reply.clear();
-    if (const EarlierRun* const earlier = find_earlier_run(turn.shard, process.name())) [[unlikely]] {
+    const EarlierRun* const earlier = find_earlier_run(turn.shard, process.name());
+    const bool had_run = earlier != nullptr;
+    if (had_run) [[unlikely]] {
         rebuild_state(turn, process, mail.view(), *earlier);
     } else if (admit_mail(turn, process, mail)) {
         run_kept(turn, process, mail.view());
     }
-    // The client was told "saved" when its input was kept. A repeat can now get the reply as well.
+    // A repeat can now get the reply.
     const ByteView reply = turn.workspace.reply.view();
     if (mail.cause == Cause::input && !reply.empty()) keep_reply(turn, process, mail.view(), reply);
+    if (caller) answer_queued_input(turn, process, *caller, had_run ? std::nullopt : std::optional(reply));
     apply_first_notes(turn, process);
     reconsider(turn, process);
 }

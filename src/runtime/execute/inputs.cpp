@@ -123,13 +123,14 @@ private:
             return std::nullopt;
         }
         if (process_ != nullptr && process_->has_holds()) query_holds(turn_, *process_);
-        if (has_inputs_ahead()) [[unlikely]] {
+        const bool is_behind_others = has_inputs_ahead();
+        if (is_behind_others) [[unlikely]] {
             if (!turn_.has_old_rules) shard_.waited_at.emplace(input_.process);
-            return answer::Busy{};
+            if (turn_.has_old_rules || !process_->has_only_inputs_in_mail()) return answer::Busy{};
         }
         if (is_overloaded() || must_await_switch(shard_, input_)) return answer::Busy{};
         if (shard_.consumers && has_full_refusal_queue(turn_, input_.producer, notes_.owner())) return answer::Busy{};
-        if (turn_.is_watchful && !schedule()) return answer::Busy{};
+        if ((turn_.is_watchful || is_behind_others) && !schedule()) return answer::Busy{};
         if (waits_ || !is_ready_for(shard_, process_, input_.message)) {
             if (shard_.consumers && would_feed_full_backlog()) return answer::Busy{};
             if (schema::Problem problem = check_input(turn_, input_)) return refusal(std::move(*problem));
@@ -192,7 +193,7 @@ private:
                 (turn_.has_old_rules && process_->ties && process_->ties->paced.has_had_its_inputs()));
     }
 
-    // No new input joins them, so the wait ends however many messages the process gets.
+    // Once a message has come behind them, no new input joins them. So the wait ends however many the process gets.
     [[nodiscard]] bool has_inputs_ahead() const {
         if (process_ == nullptr || !process_->is_behind() || shard_.hold) return false;
         if (process_->awaits_deploy()) return process_->ties->inputs_in_mail != 0;
@@ -218,7 +219,20 @@ private:
 
     // With no reply kept, it may be among the inputs that have yet to run.
     void acknowledge_repeat(const auto& repeat) {
-        repeat.reply.empty() && has_inputs_ahead() ? answer(answer::Withheld{}) : acknowledge(repeat);
+        if (!repeat.reply.empty() || !has_inputs_ahead()) return acknowledge(repeat);
+        if (turn_.has_old_rules || process_->is_parked()) return answer(answer::Withheld{});
+        if (!process_->ties->waiting_inputs.contains(as_event().input_id())) return acknowledge(repeat);
+        // A pushed answer could not say that nothing was compared.
+        if (!std::is_same_v<decltype(repeat), const answer::Duplicate&>) return answer(answer::Withheld{});
+        answer_queued(/*is_repeat=*/true);
+    }
+
+    // Its answer must tell what its handler did, and so comes only then.
+    void answer_queued(bool is_repeat) {
+        shard_.waited_at.emplace(input_.process);
+        if (turn_.outputs != nullptr)
+            process_->ties->waiting_inputs.set_caller(as_event().input_id(), {client_.gateway, client_.id, is_repeat});
+        answer(answer::Queued{});
     }
 
     // Converting it would keep the other module's defaults, and its meaning of each enumerator's number.
@@ -233,9 +247,7 @@ private:
             [[unlikely]] {
             acknowledgement.reply = reply_to_tell(turn_, client_.gateway, process_, acknowledgement.reply);
         }
-        const bool must_wait = acknowledgement.reply.size() >= limits::large_reply_bytes && turn_.outputs != nullptr &&
-                               turn_.outputs->size() > limits::burst_bytes;
-        must_wait ? answer(answer::Withheld{}) : answer(acknowledgement);
+        must_withhold(turn_, acknowledgement.reply) ? answer(answer::Withheld{}) : answer(acknowledgement);
     }
 
     [[nodiscard]] std::optional<Key> find_key() const {
@@ -453,9 +465,7 @@ private:
         if (process_->ties && turn_.has_old_rules)
             protocol_10::count_input(shard_, *process_, input_.message, had_slow_inputs_);
         if (waits_) [[unlikely]] {
-            // Its answer must tell what its handler did, so its gateway asks again.
-            shard_.waited_at.emplace(input_.process);
-            answer(answer::Withheld{});
+            answer_queued(/*is_repeat=*/false);
         } else {
             acknowledge(answer::Saved{reply});
         }

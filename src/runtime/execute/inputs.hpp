@@ -1,5 +1,5 @@
-// Takes a client's input exactly once. Only an input that is answered Saved or Withheld has any effect, and a repeat is
-// acknowledged only if nothing shows it to differ from the input that was applied.
+// Takes a client's input exactly once. Only an input that is answered Saved, Queued or Withheld has any effect, and a
+// repeat is acknowledged only if nothing shows it to differ from the input that was applied.
 #pragma once
 
 #include "runtime/execute/turn.hpp"

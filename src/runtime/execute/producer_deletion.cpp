@@ -10,7 +10,10 @@ void disown_mail(Turn& turn, Process& process, ProducerId producer) {
     if (!process.ties || process.ties->inputs_in_mail == 0) return;
     Spool<Event>& mail = process.ties->mail;
     std::exchange(mail, {}).for_each([&](Event event) {
-        if (event.seq != 0 && event.producer == producer) event.producer = {};
+        if (event.seq != 0 && event.producer == producer) {
+            process.ties->waiting_inputs.remove(event.input_id());
+            event.producer = {};
+        }
         mail.push_back(turn.workspace.spill, event);
     });
 }

@@ -4,6 +4,7 @@
 #include <tandem/encoding.hpp>
 
 #include "base/protocol_11.hpp"
+#include "base/rare.hpp"
 #include "runtime/consume/refusal_queues.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/run.hpp"
@@ -83,11 +84,8 @@ void keep_for_repeats(Turn& turn, Process& process, ProducerId producer, std::ui
     turn.shard.has_expiring = true;
 }
 
-// Amid a burst of large answers it waits until its gateway asks.
 void push_reply(Turn& turn, const Process& process, Claim claim, ByteView reply) {
-    if (turn.outputs == nullptr ||
-        (reply.size() >= limits::large_reply_bytes && turn.outputs->size() > limits::burst_bytes))
-        return;
+    if (turn.outputs == nullptr || must_withhold(turn, reply)) return;
     const ReplyId id = reply_id_of(process.name(), claim.producer, claim.ticket);
     if (const std::optional<Endpoint> gateway = turn.workspace.reply_routes.take(id))
         turn.answer({*gateway, 0}, answer::Saved{seal(Notice{Kind::replied, reply, id.first, id.second})});
@@ -99,6 +97,21 @@ void keep_reply(Turn& turn, Process& process, const Event& input, ByteView reply
     if (const std::optional<Notice> notice = notice_in(reply, Kind::refused)) [[unlikely]]
         queue_refusal(turn, process, input, QueuedRefusal::Cause::handler, notice->text);
     keep_for_repeats(turn, process, input.producer, input.seq, reply);
+}
+
+bool must_withhold(const Turn& turn, ByteView reply) {
+    return reply.size() >= limits::large_reply_bytes && turn.outputs != nullptr &&
+           turn.outputs->size() > limits::burst_bytes;
+}
+
+void answer_queued_input(Turn& turn, const Process& process, InputsInMail::Caller caller,
+                         std::optional<ByteView> reply) {
+    const Subscriber client{caller.gateway, caller.id};
+    // If the process has parked, the input may be in its mail again.
+    if (!reply || process.is_parked() || must_withhold(turn, *reply)) return turn.answer(client, answer::Withheld{});
+    TANDEM_RARE("the answer to a queued input is pushed");
+    const ByteView told = reply_to_tell(turn, caller.gateway, &process, *reply);
+    caller.has_repeated ? turn.answer(client, answer::Duplicate{told}) : turn.answer(client, answer::Saved{told});
 }
 
 void note_dropped(Turn& turn, Process& process, const Event& mail) {
@@ -158,8 +171,7 @@ void serve_reply(Turn& turn, Subscriber client, const request::FindReply& find) 
     const Process* const process = turn.shard.processes.find_to_read(find.process);
     const ByteView reply = reply_to_tell(turn, client.gateway, process,
                                          kept_reply(turn.shard, find.process, process, {find.producer, find.seq}));
-    const bool must_wait = reply.size() >= limits::large_reply_bytes && turn.outputs->size() > limits::burst_bytes;
-    must_wait ? turn.answer(client, answer::Withheld{}) : turn.answer(client, answer::Saved{reply});
+    must_withhold(turn, reply) ? turn.answer(client, answer::Withheld{}) : turn.answer(client, answer::Saved{reply});
 }
 
 bool starts_on(Turn& turn, const ProcessType& type, ByteView message) {

@@ -8,6 +8,11 @@ namespace tandem::runtime {
 // Lets a repeat of an input that has been taken get this reply, and queues a refusal if its producer has asked for
 // that.
 void keep_reply(Turn& turn, Process& process, const Event& input, ByteView reply);
+// For an input that has just had its turn in the mail. With no reply, not even an empty one, the caller must ask again.
+void answer_queued_input(Turn& turn, const Process& process, InputsInMail::Caller caller,
+                         std::optional<ByteView> reply);
+// A large one waits until its gateway asks, once a node's answers have reached their bound.
+[[nodiscard]] bool must_withhold(const Turn& turn, ByteView reply);
 // For mail that an operator drops, so that a repeat of an input is not told that it was applied.
 void note_dropped(Turn& turn, Process& process, const Event& mail);
 

@@ -19,7 +19,10 @@ std::uint64_t bytes_of(const Event& mail) {
 void uncount(Ties& ties, const Event& mail) {
     ties.mail_bytes -= bytes_of(mail);
     ties.replies_in_mail.remove(mail.message);
-    ties.inputs_in_mail -= mail.cause == Cause::input ? 1 : 0;
+    if (mail.cause == Cause::input) {
+        --ties.inputs_in_mail;
+        ties.waiting_inputs.remove(mail.input_id());
+    }
     if (mail.cause != Cause::broadcast) return;
     --ties.broadcasts_in_mail;
     for (Waiter& waiter : ties.waiters) waiter.broadcasts_ahead -= waiter.broadcasts_ahead != 0 ? 1 : 0;
@@ -108,7 +111,11 @@ void keep_mail(Turn& turn, Process& process, const Event& event, MailEnd end) {
     Ties& ties = ensure(process.ties);
     ties.mail_bytes += bytes_of(event);
     ties.replies_in_mail.add(event.message);
-    ties.inputs_in_mail += event.cause == Cause::input ? 1 : 0;
+    if (event.cause == Cause::input) {
+        ++ties.inputs_in_mail;
+        ties.waiting_inputs.add(event.input_id());
+    }
+    ++turn.workspace.scheduler.kept_since_round;
     ties.broadcasts_in_mail += event.cause == Cause::broadcast ? 1 : 0;
     if (event.cause == Cause::broadcast || end == MailEnd::front) ties.broadcasts_are_first = false;
     if (end == MailEnd::front) {
@@ -133,6 +140,7 @@ void drop_mail(Ties& ties) {
     ties.mail.clear();
     ties.waiters.clear();
     ties.replies_in_mail = {};
+    ties.waiting_inputs = {};
     ties.mail_bytes = ties.inputs_in_mail = ties.broadcasts_in_mail = 0;
 }
 

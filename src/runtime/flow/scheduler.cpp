@@ -1,6 +1,7 @@
 #include "runtime/flow/scheduler.hpp"
 
 #include "base/rare.hpp"
+#include "runtime/execute/replies.hpp"
 #include "runtime/execute/turn.hpp"
 #include "runtime/protocol_10/rules.hpp"
 
@@ -15,9 +16,12 @@ constexpr Duration round_time = 30ms;
 constexpr Duration debt_to_watch = 20ms;
 constexpr Duration debt_to_act = 50ms;
 constexpr Duration most_debt = 1s;
+constexpr std::uint64_t flood_of_mail = 2048;  // Between two rounds.
 // Beyond these, events run however slow they are, so that their senders wait and memory does not grow.
 constexpr std::size_t most_bytes_of_mailboxes = 256 * limits::mib;
-constexpr std::size_t most_waiting_beside_inputs = 4096;  // Their gateways ask for each answer again and again.
+constexpr std::size_t most_waiting_beside_inputs = 4096;  // Their gateways ask again each second.
+// Of the inputs that wait behind others, in a whole shard. It lasts until a distant gateway has sent more.
+constexpr Duration most_queued_work = 250ms;
 
 Instant read_clock(const Scheduler& scheduler) {
     return scheduler.clock == nullptr ? Instant{} : scheduler.clock();
@@ -28,8 +32,9 @@ bool is_entry_full(const Turn& turn) {
     return turn.workspace.transcriber.bytes_so_far() > limits::transcript_bytes;
 }
 
-bool is_short_of_time(const Scheduler& scheduler, Duration debt) {
-    return scheduler.debt > debt || scheduler.now < scheduler.yields_until;
+bool is_short_of_time(const Scheduler& scheduler, Duration debt, bool may_be_kept = true) {
+    return scheduler.debt > debt || scheduler.now < scheduler.yields_until ||
+           (may_be_kept && scheduler.now < scheduler.rations_until);
 }
 
 // While the node is watchful, every event is asked about and counted. Otherwise it pays nothing. A copy that follows
@@ -42,15 +47,20 @@ void choose_watchfulness(Turn& turn) {
     if (turn.is_watchful) turn.workspace.handler_time.ask_for_sample();
 }
 
-bool should_wait(const Turn& turn, std::string_view name, const Event& event) {
+// An input that would overtake mail cannot be kept. It must sometimes run in place, or it never would.
+bool should_wait(const Turn& turn, std::string_view name, const Event& event, bool may_be_kept = true) {
     const Round& round = turn.round;
     const Scheduler& scheduler = turn.workspace.scheduler;
     if (is_entry_full(turn) || (round.phase == Round::Phase::serving && round.is_out_of_time())) return true;
+    // Its reply might be withheld, and then be pushed out by those of the inputs behind it.
+    if (event.cause == Cause::input && round.phase == Round::Phase::serving && round.events != 0 &&
+        turn.outputs != nullptr && turn.outputs->size() > limits::burst_bytes)
+        return true;
     // A Tick that has a round keeps its time for that.
     const bool has_time =
         round.phase == Round::Phase::serving
             ? round.used_in_turn * round.members < round_time && scheduler.now >= scheduler.yields_until
-            : round.phase == Round::Phase::none && !is_short_of_time(scheduler, debt_to_act);
+            : round.phase == Round::Phase::none && !is_short_of_time(scheduler, debt_to_act, may_be_kept);
     return !has_time && scheduler.accounts.is_slow(Payers::of(name, event));
 }
 
@@ -64,6 +74,18 @@ void advance(Scheduler& scheduler, WallTime time) {
 
 bool has_room_for_mailbox(const ShardState& shard, const Event& event, std::size_t more = 1) {
     return (shard.awaiting_tick.size() + more) * (sizeof(Ties) + event.message.size()) <= most_bytes_of_mailboxes;
+}
+
+bool has_room_behind_inputs(Turn& turn, const Process& process, const Event& input) {
+    const ShardState& shard = turn.shard;
+    // One of those may end the process, and this one should then be told that it is not found.
+    const ProcessType* const type = shard.type_of(process.name());
+    if (type == nullptr || !starts_on(turn, *type, input.message)) return false;
+    // Its timers fire only once the mail has run out.
+    if (const std::optional<TimerKey> timer = process.timers.earliest(); timer && timer->due <= shard.now) return false;
+    const Duration cost = turn.workspace.scheduler.accounts.cost(Payers::of(process.name(), input));
+    const auto queued = static_cast<std::int64_t>(process.ties->inputs_in_mail);
+    return cost != Duration{} && cost * queued * std::ssize(shard.awaiting_tick) <= most_queued_work;
 }
 
 // For the event at the transcriber's present place.
@@ -91,14 +113,17 @@ void begin_scheduling(Turn& turn, WallTime entry_time) {
     advance(scheduler, entry_time);
     if (turn.outputs != nullptr) {
         if (entry_time < scheduler.now - most_skew_of_shards)
-            scheduler.now = scheduler.taken_until = scheduler.yields_until = entry_time;
+            scheduler.now = scheduler.taken_until = scheduler.rations_until = scheduler.yields_until = entry_time;
         // Until a round, since the first entries that it leads may have been logged long before it could.
         scheduler.has_taken_over = scheduler.has_taken_over && scheduler.accounts.has_long_events();
         if (scheduler.has_taken_over) scheduler.yields_until = scheduler.now + round_time;
     }
     // An entry that has failed should come to that event again, or its Park would miss it.
     const auto is_here = [&](const event::Park& park) { return park.step.index == turn.shard.position.index; };
-    if (std::ranges::any_of(turn.parks, is_here)) scheduler.debt = {};
+    if (std::ranges::any_of(turn.parks, is_here)) {
+        scheduler.debt = {};
+        scheduler.rations_until = {};
+    }
     choose_watchfulness(turn);
 }
 
@@ -125,7 +150,12 @@ void end_round(Turn& turn) {
         // Slow work takes at most three quarters of the time, so that a copy which has fallen behind can catch up.
         const Duration took = read_clock(scheduler) - round.began;
         round.rest = (took + std::min(scheduler.debt, took)) * 4 / 3;
+        // A flood is arriving, and others' messages wait behind it in the channels. It is soonest over if it is let in.
+        if (scheduler.kept_since_round > flood_of_mail + 8 * round.events) round.rest = 4 * took;
         scheduler.taken_until = scheduler.now + 3 * took;
+        scheduler.rations_until = scheduler.now + round.rest + round_time;
+    } else {
+        scheduler.rations_until = {};
     }
     if (scheduler.now < scheduler.yields_until) {
         scheduler.has_taken_over = false;
@@ -133,6 +163,7 @@ void end_round(Turn& turn) {
         scheduler.yields_until = std::min(scheduler.yields_until, turn.shard.now + round_time);
     }
     scheduler.debt = {};
+    scheduler.kept_since_round = 0;
     choose_watchfulness(turn);
 }
 
@@ -163,14 +194,16 @@ bool must_broadcast_wait(Turn& turn, std::string_view prefix, const Event& event
 InputFate schedule_input(Turn& turn, std::string_view name, const Process* process, const Event& input) {
     if (turn.has_old_rules || turn.shard.hold || (process != nullptr && process->is_parked())) return InputFate::runs;
     Transcriber& transcriber = turn.workspace.transcriber;
+    const bool is_behind_inputs = process != nullptr && process->is_working_off_inputs();
     if (!transcriber.is_writing()) {
         const line::Waits* const logged = transcriber.find_wait();
-        if (logged == nullptr) return InputFate::runs;
+        if (logged == nullptr) return is_behind_inputs ? InputFate::is_turned_away : InputFate::runs;
         return logged->is_turned_away ? InputFate::is_turned_away : InputFate::waits;
     }
-    if (!should_wait(turn, name, input)) return InputFate::runs;
+    const bool has_mail = process != nullptr && process->is_behind();
+    if (!is_behind_inputs && !should_wait(turn, name, input, /*may_be_kept=*/!has_mail)) return InputFate::runs;
     // Behind other mail it would wait for all of that, whereas its repeat can overtake it.
-    const bool is_turned_away = (process != nullptr && process->is_behind()) ||
+    const bool is_turned_away = (is_behind_inputs ? !has_room_behind_inputs(turn, *process, input) : has_mail) ||
                                 turn.shard.awaiting_tick.size() >= most_waiting_beside_inputs ||
                                 !has_room_for_mailbox(turn.shard, input);
     TANDEM_RARE("an input waits for its turn");
@@ -187,6 +220,7 @@ void charge_time(Turn& turn, Process& process, const Event& event, bool has_run)
     }
     Scheduler& scheduler = turn.workspace.scheduler;
     if (turn.round.phase == Round::Phase::serving) {
+        turn.round.events += has_run ? 1 : 0;
         turn.round.used += sample;
         turn.round.used_in_turn += sample;
     } else if (decides) {

@@ -21,7 +21,10 @@ struct Scheduler {
     // By how much the events that ran where they were logged have overdrawn their share of the time. A round clears it.
     Duration debt{};
     WallTime now;
-    WallTime taken_until;  // By rounds. That time pays no debt.
+    std::uint64_t kept_since_round = 0;  // Events that have joined some mail.
+    WallTime taken_until;                // By rounds. That time pays no debt.
+    // The latest round ran out of time. Until the next, a slow event must not jump the queue by running in place.
+    WallTime rations_until;
     // Clients have waited for a take-over, so for a moment after one, every slow event waits for them.
     bool has_taken_over = false;
     WallTime yields_until;
@@ -37,7 +40,8 @@ struct Round {
     Duration used_in_turn{};
     Duration rest{};  // The next round should not begin until this long after this one began.
     std::size_t members = 0;
-    std::size_t served = 0;  // So many had their turn while there was time.
+    std::uint64_t events = 0;  // That have run in it.
+    std::size_t served = 0;    // So many had their turn while there was time.
 
     [[nodiscard]] bool is_out_of_time() const;
 };
@@ -58,8 +62,8 @@ void end_round(Turn& turn);
 [[nodiscard]] bool must_broadcast_wait(Turn& turn, std::string_view prefix, const Event& event, std::size_t receivers,
                                        bool is_tried);
 
-// For a new input, at most once in its run. A process has at most one that waits so, and the rest stay with their
-// gateways. `process` is null if it has no record yet.
+// For a new input, at most once in its run. Only a moment's work waits so at a process, and further inputs stay with
+// their gateways. `process` is null if it has no record yet.
 enum class InputFate : std::uint8_t { runs, waits, is_turned_away };
 [[nodiscard]] InputFate schedule_input(Turn& turn, std::string_view name, const Process* process, const Event& input);
 

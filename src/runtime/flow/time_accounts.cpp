@@ -79,6 +79,13 @@ bool TimeAccounts::has_long_events() const {
     });
 }
 
+Duration TimeAccounts::cost(const Payers& payers) const {
+    const auto average = [](const Account& account) {
+        return account.used / std::max<std::int64_t>(account.events, 1);
+    };
+    return std::max(average(find(payers.process)), average(find(payers.handler)));
+}
+
 Duration TimeAccounts::used(const Payers& payers) const {
     return find(payers.process).used + find(payers.message).used + find(payers.handler).used + find(payers.sender).used;
 }

@@ -28,6 +28,8 @@ public:
 
     // Whether its process is slow, or its message in several processes, or its handler on several messages too.
     [[nodiscard]] bool is_slow(const Payers& payers) const;
+    // About what one such event takes. Zero if that is not known.
+    [[nodiscard]] Duration cost(const Payers& payers) const;
     [[nodiscard]] Duration used(const Payers& payers) const;
 
 private:

@@ -116,7 +116,7 @@ ProcessSummary summarize(const Turn& turn, const Process& process, Detail detail
 }
 
 bool is_listed(const ProcessTable& processes, std::size_t place, const request::List& list) {
-    if (!processes.name_at(place).starts_with(list.prefix)) return false;
+    if (processes.is_buried(place) || !processes.name_at(place).starts_with(list.prefix)) return false;
     const Process* const process = processes.awake_at(place);
     if (process == nullptr)
         return processes.habit_at(place).is_parked || (!list.parked_only && processes.type_at(place) != nullptr);

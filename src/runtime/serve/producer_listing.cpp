@@ -17,15 +17,19 @@ bool keep_first(std::vector<Item>& items, std::ptrdiff_t most, const auto& order
     return too_many;
 }
 
-using NamedPlace = std::pair<std::string_view, std::size_t>;
+using NamedPlace = std::pair<std::string, std::size_t>;
 
 std::vector<NamedPlace> those_that_may_know(const ProcessTable& processes, const request::FindNumbers& query) {
     std::vector<NamedPlace> found;
     for (std::size_t place = 0; place < processes.size(); ++place) {
-        const std::string_view name = processes.name_at(place);
-        if (name.starts_with(query.process) && name > query.after &&
-            processes.may_have_producer(place, [&](ProducerId producer) { return producer == query.producer; }))
-            found.emplace_back(name, place);
+        const auto is_named = [&](std::string_view name) {
+            return name.starts_with(query.process) && name > query.after;
+        };
+        // Whichever costs less comes first.
+        if (!processes.is_buried(place) && !is_named(processes.name_at(place))) continue;
+        if (!processes.may_have_producer(place, [&](ProducerId producer) { return producer == query.producer; }))
+            continue;
+        if (const std::string_view name = processes.name_at(place); is_named(name)) found.emplace_back(name, place);
     }
     return found;
 }

@@ -60,7 +60,7 @@ void LayerWriter::save_process(std::size_t place) {
 void LayerWriter::plan_reads() {
     constexpr std::size_t few = 256;
     const ProcessTable& processes = shard_.processes;
-    if (!processes.any_is_on_disk()) return;
+    if (!processes.any_is_on_disk() && !processes.any_is_buried()) return;
     for (auto place = unsaved_.first_from(0); place; place = unsaved_.first_from(*place + 1)) {
         if (processes.is_on_disk(*place)) on_disk_.push_back(static_cast<std::uint32_t>(*place));
     }

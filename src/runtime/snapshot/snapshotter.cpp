@@ -31,6 +31,7 @@ void Snapshotter::before_process_changes(std::size_t place) {
     const Process* const process = shard_.processes.awake_at(place);
     unsaved_process_bytes_ +=
         process == nullptr ? shard_.processes.record_size_at(place) : beside_the_state + process->audited_size;
+    if (process != nullptr && process->ties) unsaved_process_bytes_ += process->ties->mail_bytes;
 }
 
 void Snapshotter::before_key_changes(KeyNumber key) {

@@ -35,6 +35,7 @@ struct Weights {
     Weights(const ProcessTable& processes, const auto& weigh) {
         for_each_in_sample(processes, [&](std::size_t place, std::size_t times) {
             const std::uint64_t weight = times * weigh(processes, place);
+            if (weight == 0) return;
             largest = std::max(largest, of_groups[point_of(processes.name_at(place))] += weight);
             total += weight;
         });

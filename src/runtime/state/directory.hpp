@@ -1,6 +1,6 @@
 // The names of a shard's processes, each at a *place*. Places follow from the log alone, so snapshots and walks may go
-// by them. Every name stays in memory, so that splits, broadcasts and listings read nothing from disk, and neither does
-// the search for a name that is not there.
+// by them. Names stay in memory, so that broadcasts and listings read nothing from disk, and neither does the search
+// for a name that is not there. Only that of a process which has ended may be *away*, and then leaves just its hash.
 #pragma once
 
 #include <emmintrin.h>
@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/prefetch.hpp"
+#include "runtime/state/place_set.hpp"
 
 namespace tandem::runtime {
 
@@ -27,7 +28,9 @@ public:
     [[nodiscard]] std::size_t size() const { return starts_.size(); }
     static constexpr std::size_t nowhere = std::numeric_limits<std::uint32_t>::max();
 
-    // Valid until the directory changes.
+    [[nodiscard]] bool is_away(std::size_t place) const { return away_count_ != 0 && away_.contains(place); }
+    [[nodiscard]] bool has_any_away() const { return away_count_ != 0; }
+    // For a name that is not away. Valid until the directory changes.
     [[nodiscard]] std::string_view name_at(std::size_t place) const {
         const char* at = &text_[starts_[place]];
         std::size_t length = 0;
@@ -50,8 +53,8 @@ public:
         }
         return nowhere;
     }
+    // Only among those that are not away.
     [[nodiscard]] std::optional<std::size_t> find(std::string_view name, std::uint64_t hash) const;
-    [[nodiscard]] std::optional<std::size_t> find_by_hash(std::uint64_t hash) const;
     // The steps of a search, for prefetching. The second may be wrong, or `nowhere`.
     void prefetch_slot(std::uint64_t hash) const {
         const auto first = reinterpret_cast<std::uintptr_t>(&slots_[hash & mask()]);
@@ -74,12 +77,13 @@ public:
         return probe(hash, [](std::size_t /*place*/) { return true; });
     }
     void prefetch_start(std::size_t place) const { prefetch_lines<1>(&starts_[place]); }
-    void prefetch_name(std::size_t place) const { prefetch_lines<1>(&text_[starts_[place]]); }
 
     // It must be new, and gets the next place.
     void add(std::string_view name);
-    // The last name moves to that place.
-    void remove(std::size_t place);
+    // It must not be away. The last name, which may be, moves to that place.
+    void remove(std::size_t place, std::string_view last_name);
+    void send_away(std::size_t place);
+    void bring_back(std::size_t place, std::string_view name);
     // For many names at once. None can be found until `index_all` has been called.
     void add_unindexed(std::string_view name);
     void index_all() { index_all(size()); }
@@ -95,15 +99,21 @@ private:
     void index(std::size_t place, std::uint64_t hash);
     void index_all(std::size_t expected);
     void unindex(std::size_t place);
-    void toggle_in_checksum(std::size_t place);
+    [[nodiscard]] std::uint32_t hash_at(std::size_t place) const;
+    // Returns where it starts.
+    std::uint32_t append_text(std::string_view name);
+    void discard_text_at(std::size_t place);
+    void compact_text_if_sparse();
 
-    std::vector<char> text_;  // Each name behind its length, and names that have gone.
-    std::size_t removed_ = 0;
-    std::vector<std::uint32_t> starts_;  // In `text_`, by place.
+    std::vector<char> text_;             // Each name behind its length, and names that have gone.
+    std::vector<std::uint32_t> starts_;  // In `text_`, by place. For a name that is away, the low half of its hash.
     // Linear probing, at most three quarters full. A slot has one more than a place in the bits of `mask`, and the
     // name's hash in the others.
     std::vector<std::uint32_t> slots_ = std::vector<std::uint32_t>(fewest_slots);
     std::uint64_t checksum_ = 0;
+    std::size_t away_count_ = 0;
+    std::size_t gone_bytes_ = 0;  // Of `text_`.
+    PlaceSet away_;
 };
 
 }  // namespace tandem::runtime

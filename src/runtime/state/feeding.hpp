@@ -1,11 +1,10 @@
 // How much each sender has lately added to the congestion of a shard's processes, so that only those who flood are
 // pressed (flow/pressure.hpp). It is the shard's, since a flood may bring each receiver only one message.
-// A million senders take about 10 MB.
+// It is a count-min sketch of 256 KiB. A count may be too high, so among many millions of senders all seem to flood.
 #pragma once
 
 #include <algorithm>
-#include <boost/unordered/unordered_flat_map.hpp>
-#include <utility>
+#include <array>
 #include <vector>
 
 #include "base/hash.hpp"
@@ -14,39 +13,51 @@ namespace tandem::runtime {
 
 class Feeding {
 public:
-    // A sender floods once it has added 32 messages or 64 KiB. With more senders than this can count, all do.
+    // A sender floods once it has added 32 messages or 64 KiB.
     bool adds_to_flood(std::string_view sender, std::size_t message_bytes) {
         constexpr std::size_t bytes_per_unit = 2048;
-        constexpr std::size_t most_senders = std::size_t{1} << 24U;
-        if (units_.size() >= most_senders) return true;
-        std::uint8_t& units = units_[static_cast<std::uint32_t>(hash64(sender))];
-        units = std::min(units + std::max<std::size_t>(message_bytes / bytes_per_unit, 1), flood);
+        constexpr std::size_t line = 64;  // A sender's counters lie together.
+        units_.resize(counters);
+        const std::uint64_t hash = hash64(sender);
+        std::uint8_t* const first = &units_[(hash >> 32U) % (counters / line) * line];
+        const std::array own{first + hash % line, first + (hash >> 8U) % line, first + (hash >> 16U) % line};
+        const std::size_t before = std::min({*own[0], *own[1], *own[2]});
+        const auto units = static_cast<std::uint8_t>(
+            std::min(before + std::max<std::size_t>(message_bytes / bytes_per_unit, 1), flood));
+        for (std::uint8_t* const counter : own) *counter = std::max(*counter, units);
         return units == flood;
     }
     // For each sweep.
     void halve() {
-        for (const auto& [sender, units] : std::exchange(units_, {})) {
-            if (units > 1) units_.emplace(sender, units / 2);
-        }
+        for (std::uint8_t& units : units_) units /= 2;
+        if (std::ranges::count(units_, 0) == std::ssize(units_)) units_ = std::vector<std::uint8_t>();
     }
 
-    // Each is a sender's hash, and its count in the lowest byte.
+    // For each counter that is not zero, how many zeros precede it and, in the lowest bits, its count.
     [[nodiscard]] std::vector<std::uint64_t> saved() const {
         std::vector<std::uint64_t> counts;
-        counts.reserve(units_.size());
-        for (const auto& [sender, units] : units_) counts.push_back(std::uint64_t{sender} << 8U | units);
-        std::ranges::sort(counts);
+        std::uint64_t zeros = 0;
+        for (const std::uint8_t units : units_) {
+            if (units != 0) counts.push_back(zeros << count_bits | units);
+            zeros = units == 0 ? zeros + 1 : 0;
+        }
         return counts;
     }
     void load(const std::vector<std::uint64_t>& counts) {
-        units_.clear();
-        for (const std::uint64_t count : counts) units_[count >> 8U] = static_cast<std::uint8_t>(count);
+        units_.assign(counts.empty() ? 0 : counters, 0);
+        std::size_t next = 0;
+        for (const std::uint64_t count : counts) {
+            next += count >> count_bits;
+            units_[next++ % counters] = count & ((1U << count_bits) - 1);
+        }
     }
 
 private:
     static constexpr std::size_t flood = 32;
+    static constexpr unsigned count_bits = 6;
+    static constexpr std::size_t counters = std::size_t{1} << 18U;
 
-    boost::unordered_flat_map<std::uint32_t, std::uint8_t> units_;
+    std::vector<std::uint8_t> units_;  // Empty while all are zero.
 };
 
 }  // namespace tandem::runtime

@@ -5,10 +5,14 @@
 namespace tandem::runtime {
 
 NamesInOrder::NamesInOrder(const Directory& directory) {
-    for (std::size_t place = 0; place < directory.size(); ++place) text_ += directory.name_at(place);
-    sorted_.reserve(directory.size());
-    for (std::size_t place = 0, start = 0; place < directory.size(); start += sorted_[place++].size())
-        sorted_.push_back(std::string_view(text_).substr(start, directory.name_at(place).size()));
+    for (std::size_t place = 0; place < directory.size(); ++place) {
+        if (!directory.is_away(place)) text_ += sorted_.emplace_back(directory.name_at(place));
+    }
+    std::size_t start = 0;
+    for (std::string_view& name : sorted_) {
+        name = std::string_view(text_).substr(start, name.size());
+        start += name.size();
+    }
     std::ranges::sort(sorted_);
 }
 

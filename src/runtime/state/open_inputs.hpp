@@ -30,6 +30,11 @@ public:
         return inputs < digests_.size() ? digests_[digests_.size() - 1 - inputs] : 0;
     }
 
+    // Whether only the latest input, with that number and digest, is unacknowledged.
+    [[nodiscard]] bool has_only(std::uint64_t seq, InputDigest digest) const {
+        return acknowledged_ + 1 == seq && digests_.size() == 1 && digests_.front() == digest;
+    }
+
     void save(Buffer& out) const { wire::put(out, acknowledged_, std::vector(digests_.begin(), digests_.end())); }
     void load(wire::Reader& in) {
         in.read(acknowledged_);

@@ -105,6 +105,9 @@ struct Process {
     [[nodiscard]] bool is_behind() const { return ties && (ties->parked || !ties->mail.empty()); }
     // It has taken inputs that have yet to run, while it was parked or had no time for them.
     [[nodiscard]] bool is_working_off_inputs() const { return ties && ties->inputs_in_mail != 0 && !ties->parked; }
+    [[nodiscard]] bool has_only_inputs_in_mail() const {
+        return is_working_off_inputs() && ties->inputs_in_mail == ties->mail.size();
+    }
     [[nodiscard]] bool has_timer_to_fire(WallTime now) const {
         const std::optional<TimerKey> earliest = timers.earliest();
         return earliest && earliest->due <= now && !pressed && !is_behind();
@@ -118,6 +121,8 @@ struct Process {
     [[nodiscard]] bool is_shown() const { return instance || (is_parked() && !awaits_deploy()); }
     // It is running, or has ended with mail left over, which may start it again.
     [[nodiscard]] bool is_alive() const { return instance || is_behind(); }
+    // Nothing is left of it but its producers and its output.
+    [[nodiscard]] bool has_ended() const { return !instance && !ties; }
     [[nodiscard]] RecordNumber latest_record() const { return output ? output->log.latest() : 0; }
 
 private:

@@ -162,6 +162,7 @@ void load_ties(Process& process, wire::Reader& in, Spill* spill) {
     ties.mail.for_each([&](const Event& mail) {
         ties.broadcasts_in_mail += mail.cause == Cause::broadcast ? 1 : 0;
         ties.replies_in_mail.add(mail.message);
+        if (mail.cause == Cause::input) ties.waiting_inputs.add(mail.input_id());
     });
     ties.unsent_leaving = 0;  // A restore has put the letters that were on their way here already.
     ties.unsent.for_each([&](const Unsent& unsent) {

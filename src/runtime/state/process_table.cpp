@@ -43,21 +43,35 @@ std::size_t ProcessTable::place_of(std::string_view name) const {
     });
 }
 
+std::optional<std::size_t> ProcessTable::place_with_hash(std::uint64_t hash) const {
+    const std::size_t found = names_.probe(hash, [&](std::size_t place) { return hash64(name_at(place)) == hash; });
+    return found == Directory::nowhere ? std::nullopt : std::optional(found);
+}
+
+bool ProcessTable::has_ended_at(std::size_t place) const {
+    if (is_unsettled(place)) return homes_[place].process()->has_ended();
+    return any_rests() && rests(place) && habit_at(place).has_ended;
+}
+
 std::string_view ProcessTable::name_with_hash(std::uint64_t hash) const {
-    const std::optional<std::size_t> place = names_.find_by_hash(hash);
+    const std::optional<std::size_t> place = place_with_hash(hash);
     return place ? name_at(*place) : std::string_view();
 }
 
-std::vector<std::string_view> ProcessTable::names_under(std::string_view prefix) {
+std::vector<std::string_view> ProcessTable::names_under(std::string_view prefix, bool skips_ended) {
     constexpr std::size_t many_names = 1024;
     constexpr std::uint64_t walks_as_dear_as_index = 64;
     std::vector<std::string_view> found;
     if (in_order_) {
         in_order_->find_under(prefix, found);
-        std::erase_if(found, [&](std::string_view name) { return !names_.find(name, hash64(name)); });
+        std::erase_if(found, [&](std::string_view name) {
+            const std::optional<std::size_t> place = names_.find(name, hash64(name));
+            return !place || (skips_ended && has_ended_at(*place));
+        });
     } else {
         for (std::size_t place = 0; place < size(); ++place) {
-            if (has_prefix(name_at(place), prefix)) found.push_back(name_at(place));
+            if (is_buried(place) || !has_prefix(names_.name_at(place), prefix)) continue;
+            if (!skips_ended || !has_ended_at(place)) found.push_back(names_.name_at(place));
         }
     }
     if (size() >= many_names && found.size() < size() / 8) ++narrow_searches_;
@@ -110,16 +124,18 @@ Process* ProcessTable::take_next_from(ProcessTable& other) {
     return &add(std::move(process));
 }
 
+void ProcessTable::add_in_order(std::string_view name) {
+    in_order_->add(name);
+    if (!in_order_->is_outgrown()) return;
+    in_order_.reset();
+    narrow_searches_ = 0;
+}
+
 Process& ProcessTable::add(std::unique_ptr<Process> fresh) {
     fresh->place = static_cast<std::uint32_t>(size());
     names_.add(fresh->name());
-    if (in_order_) [[unlikely]] {
-        in_order_->add(fresh->name());
-        if (in_order_->is_outgrown()) {
-            in_order_.reset();
-            narrow_searches_ = 0;
-        }
-    }
+    if (in_order_) [[unlikely]]
+        add_in_order(fresh->name());
     make_room_in(homes_);
     homes_.emplace_back(nullptr, 0);
     Process& process = house_awake(std::move(fresh));
@@ -149,13 +165,17 @@ Process& ProcessTable::wake(std::size_t place) {
     if (body_.capacity() > 64 * limits::kib) body_ = Buffer();
     process->timers.queued_rank = timer_ranks_.at(place);
     records_.release(homes_[place].packed().address);
+    if (is_buried(place)) {
+        names_.bring_back(place, process->name());
+        if (in_order_) add_in_order(process->name());
+    }
     return house_awake(std::move(process));
 }
 
 void ProcessTable::write_record(std::size_t place, std::uint32_t module, Buffer& out) const {
     const Process* const process = awake_at(place);
     wire::put(out, process != nullptr ? process->name() : name_at(place));
-    if (process == nullptr) return records_.write_body(homes_[place].packed().address, module, out);
+    if (process == nullptr) return records_.write_body(homes_[place].packed(), module, out);
     write_body(*process, module, out);
 }
 
@@ -231,12 +251,14 @@ void ProcessTable::divide(Range range, ProcessTable& other, const OnMoved& on_mo
             prefetch_lines<record_lines>(homes[place + look_ahead].process());
         Home home = homes[place];
         home.noted_in = 0;
-        const std::string_view name = names.name_at(place);
+        const std::string_view name =
+            names.is_away(place) ? records_.name_in(home.packed().address) : names.name_at(place);
         const bool moves = range.contains(point_of(name));
         ProcessTable& table = moves ? other : *this;
         const auto new_place = static_cast<std::uint32_t>(table.size());
         table.timer_ranks_.set(new_place, ranks.at(place));
         table.names_.add_unindexed(name);
+        if (names.is_away(place)) table.names_.send_away(new_place);
         make_room_in(table.homes_);
         table.homes_.push_back(home);
         if (home.rests()) {
@@ -279,8 +301,8 @@ void ProcessTable::tidy_rare(Process& process) {
     const std::size_t place = process.place;
     const std::size_t last = size() - 1;
     note_change(last);
+    names_.remove(place, name_at(last));
     free_awake(place);
-    names_.remove(place);
     timer_ranks_.set(place, timer_ranks_.at(last));
     timer_ranks_.set(last, LeastTree::none);
     homes_[place] = homes_[last];
@@ -298,10 +320,11 @@ void ProcessTable::check_indexes() const {
     std::size_t unsettled = 0;
     std::uint64_t bytes = 0;
     for (std::size_t place = 0; place < size(); ++place) {
-        TANDEM_CHECK(place_of(name_at(place)) == place);
+        TANDEM_CHECK(is_buried(place) || place_of(name_at(place)) == place);
         const bool is_noted = homes_[place].noted_in == round_;
         TANDEM_CHECK(changes_.contains(place) || !is_noted);
         const Process* const process = awake_at(place);
+        TANDEM_CHECK(is_buried(place) == (process == nullptr && habit_at(place).is_buried));
         if (process == nullptr) continue;
         ++awake;
         unsettled += is_unsettled(place) ? 1 : 0;

@@ -1,6 +1,7 @@
 // A shard's processes, by name and by place. Each is *awake*, as objects, or *at rest*, as a record in memory or on
-// disk. One that is awake may be *settled*: it is plain and not busy, so periodic walks need not read it. None of this
-// ever shows in what executing a log yields, and residency.hpp decides it.
+// disk. One that is awake may be *settled*: it is plain and not busy, so periodic walks need not read it.
+// One that has ended is *buried* when it rests: even its name goes to the disk (journal/ended-processes.md). None of
+// this ever shows in what executing a log yields, and residency.hpp decides it.
 #pragma once
 
 #include <bit>
@@ -65,22 +66,25 @@ public:
         if (process.ties || !process.instance) tidy_rare(process);
     }
 
-    // These wake nobody, and read no record.
+    // These wake nobody, and read no record but a buried one, for its name.
     [[nodiscard]] std::size_t size() const { return homes_.size(); }
     [[nodiscard]] bool any_rests() const { return awake_count_ != homes_.size(); }
     // Of which name is at which place.
     [[nodiscard]] std::uint64_t checksum() const { return names_.checksum(); }
-    // Valid until a process comes or goes.
-    [[nodiscard]] std::string_view name_at(std::size_t place) const { return names_.name_at(place); }
+    [[nodiscard]] bool is_buried(std::size_t place) const { return names_.is_away(place); }
+    [[nodiscard]] bool any_is_buried() const { return names_.has_any_away(); }
+    // Valid until a process comes, goes, rests or wakes. That of a buried one lasts only until another is read.
+    [[nodiscard]] std::string_view name_at(std::size_t place) const {
+        return is_buried(place) ? records_.name_in(homes_[place].packed().address) : names_.name_at(place);
+    }
     // In no order, and valid as long. It builds an index if it is often asked for few of many names.
-    std::vector<std::string_view> names_under(std::string_view prefix);
+    // It leaves out the buried, and if it is told to, all others that have ended.
+    std::vector<std::string_view> names_under(std::string_view prefix, bool skips_ended = false);
     // Call now and then. It frees that index unless it has been used since the last call.
     void forget_idle_index();
     // Empty if there is none.
     [[nodiscard]] std::string_view name_with_hash(std::uint64_t hash) const;
-    [[nodiscard]] std::optional<std::size_t> place_with_hash(std::uint64_t hash) const {
-        return names_.find_by_hash(hash);
-    }
+    [[nodiscard]] std::optional<std::size_t> place_with_hash(std::uint64_t hash) const;
     [[nodiscard]] bool rests(std::size_t place) const { return homes_[place].rests(); }
     [[nodiscard]] bool is_settled(std::size_t place) const { return !unsettled_.contains(place) && !rests(place); }
     // The rest are settled, or at rest.
@@ -326,6 +330,8 @@ private:
     void forget_unsettled(std::size_t place) { unsettled_count_ -= unsettled_.erase(place) ? 1 : 0; }
     // Directory::nowhere if there is no such process.
     [[nodiscard]] std::size_t place_of(std::string_view name) const;
+    [[nodiscard]] bool has_ended_at(std::size_t place) const;
+    void add_in_order(std::string_view name);
     void prefetch_resting(std::size_t place) const;
     Process& add(std::string_view name) { return add(Process::named(name)); }
     Process& add(std::unique_ptr<Process> fresh);

@@ -23,6 +23,12 @@ constexpr unsigned saved_with_owner = 128;
 // The first producer has no flags. These lie above its first digest, where they take no further byte.
 constexpr std::uint64_t first_saved_with_limits = std::uint64_t{1} << 32U;
 constexpr std::uint64_t first_saved_with_owner = std::uint64_t{1} << 33U;
+constexpr std::uint64_t saved_with_brief_list = std::uint64_t{1} << 34U;
+// The flags of one in that list.
+constexpr unsigned brief_with_new_owner = 1;  // It differs from that of the one before.
+constexpr unsigned brief_with_open_input = 2;
+constexpr unsigned brief_with_two_digests = 4;
+constexpr unsigned brief_with_forgotten = 8;
 
 }  // namespace
 
@@ -346,17 +352,62 @@ WallTime Producers::next_expiry() const {
     return next;
 }
 
+bool Producers::Other::is_brief() const {
+    return owner != OwnerId::nobody && !disputed && !has_limits && replies.empty() && refused_through == 0 &&
+           erased_through == 0 && forgotten_made == WallTime{} && !tenure && replies_for == 0 &&
+           (!open || open->has_only(numbering.seq, numbering.latest_digest));
+}
+
+// A pool of clients leaves one for each, so these are most of what a meter at rest takes.
+void Producers::save_brief(Buffer& out, std::size_t count) const {
+    wire::put(out, count);
+    OwnerId owner = first_owner_;
+    for (const auto& [producer, other] : *others_) {
+        if (!other.is_brief()) continue;
+        const auto& [seq, first_digest, latest_digest] = other.numbering;
+        const bool has_new_owner = std::exchange(owner, other.owner) != other.owner;
+        const unsigned flags = (has_new_owner ? brief_with_new_owner : 0U) | (other.open ? brief_with_open_input : 0U) |
+                               (first_digest != latest_digest ? brief_with_two_digests : 0U) |
+                               (other.forgotten_through != 0 ? brief_with_forgotten : 0U);
+        wire::put(out, producer, seq, flags, latest_digest);
+        if (first_digest != latest_digest) wire::put(out, first_digest);
+        if (has_new_owner) wire::put(out, owner);
+        if (other.forgotten_through != 0) wire::put(out, other.forgotten_through);
+    }
+}
+
+void Producers::load_brief(wire::Reader& in) {
+    OwnerId owner = first_owner_;
+    for (auto left = in.varint(); left != 0 && in.ok(); --left) {
+        Other& other = move_to_others(in.get<ProducerId>());
+        auto& [seq, first_digest, latest_digest] = other.numbering;
+        in.read(seq);
+        const auto flags = in.get<unsigned>();
+        in.read(latest_digest);
+        first_digest = (flags & brief_with_two_digests) != 0 ? in.get<InputDigest>() : latest_digest;
+        if ((flags & brief_with_new_owner) != 0) in.read(owner);
+        other.owner = owner;
+        if ((flags & brief_with_forgotten) != 0) in.read(other.forgotten_through);
+        if ((flags & brief_with_open_input) != 0)
+            (other.open = std::make_unique<OpenInputs>())->add(seq, latest_digest, seq - 1);
+    }
+}
+
 void Producers::save(Buffer& out) const {
+    const std::size_t brief =
+        others_ ? std::ranges::count_if(*others_, [](const auto& entry) { return entry.second.is_brief(); }) : 0;
     const auto& [seq, first_digest, latest_digest] = first_numbering_;
     const bool has_owner = first_owner_ != OwnerId::nobody;
-    const std::uint64_t marks =
-        (first_has_limits_ ? first_saved_with_limits : 0) | (has_owner ? first_saved_with_owner : 0);
+    const std::uint64_t marks = (first_has_limits_ ? first_saved_with_limits : 0) |
+                                (has_owner ? first_saved_with_owner : 0) | (brief != 0 ? saved_with_brief_list : 0);
     wire::put(out, seq, first_digest | marks, latest_digest);
     if (has_owner) wire::put(out, first_owner_);
     if (first_numbering_.seq != 0) wire::put(out, first_);
-    wire::put(out, others_ ? others_->size() : 0);
+    if (brief != 0) save_brief(out, brief);
+    wire::put(out, others_ ? others_->size() - brief : 0);
     if (!others_) return;
     for (const auto& [producer, other] : *others_) {
+        if (other.is_brief()) continue;
         const unsigned flags =
             (other.disputed ? saved_as_disputed : 0U) | (other.refused_through != 0 ? saved_with_refusals : 0U) |
             (other.open ? saved_with_open_inputs : 0U) | (other.has_limits ? saved_with_limits : 0U) |
@@ -386,6 +437,7 @@ void Producers::load(wire::Reader& in) {
     in.read(first_numbering_.latest_digest);
     first_owner_ = (first_digest & first_saved_with_owner) != 0 ? in.get<OwnerId>() : OwnerId::nobody;
     if (first_numbering_.seq != 0) in.read(first_);
+    if ((first_digest & saved_with_brief_list) != 0) load_brief(in);
     for (auto left = in.varint(); left != 0 && in.ok(); --left) {
         Other& other = move_to_others(in.get<ProducerId>());
         in.read(other.numbering);

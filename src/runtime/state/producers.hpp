@@ -186,6 +186,8 @@ private:
         [[nodiscard]] bool has_replies() const {
             return !replies.empty() || (forgotten_through != 0 && forgotten_made != WallTime{});
         }
+        // It has an owner, which no producer has in protocol 10, and little else. So it can be saved in a brief form.
+        [[nodiscard]] bool is_brief() const;
         [[nodiscard]] WallTime end_of(const Reply& reply) const;
         [[nodiscard]] bool has_expired(const Reply& reply, WallTime now) const { return now > end_of(reply); }
     };
@@ -205,6 +207,8 @@ private:
     void keep_latest_digest(ProducerId producer, std::optional<std::uint64_t> acknowledged);
     [[nodiscard]] bool fits_usual_case() const;
     void return_to_usual_case();
+    void save_brief(Buffer& out, std::size_t count) const;
+    void load_brief(wire::Reader& in);
 
     ProducerId first_{};
     Numbering first_numbering_;

@@ -37,7 +37,7 @@ RecordStore::RunNumber RecordStore::open_run() {
     return number;
 }
 
-RecordStore::Address RecordStore::add(RunNumber& open, ByteView record) {
+RecordStore::Address RecordStore::add(RunNumber& open, ByteView record, bool is_buried) {
     const std::size_t size = record.size() + sizeof(RecordChecksum);
     const std::size_t run_bytes = file_.page_bytes();
     if (open != 0 && runs_[open].size + size > run_bytes) {
@@ -46,6 +46,7 @@ RecordStore::Address RecordStore::add(RunNumber& open, ByteView record) {
     }
     if (open == 0) open = open_run();
     Run& run = runs_[open];
+    run.is_buried = is_buried;
     const Address address{size > run_bytes ? 0 : size, run.size, open, 1};
     if (const std::size_t room = run.bytes.capacity(); run.size + size > room) {  // Most owners never fill a run.
         run.bytes.reserve(std::max(run.size + size, std::min(16 * room, run_bytes)));
@@ -68,7 +69,7 @@ void RecordStore::close(RunNumber& open) {
     if (number == 0) return;
     Run& run = runs_[number];
     run.is_open = false;
-    run.in_line = line_.insert(line_.end(), number);
+    run.in_line = line_.insert(run.is_buried ? line_.begin() : line_.end(), number);
     if (run.live == 0) free_run(number);
 }
 
@@ -88,6 +89,7 @@ void RecordStore::free_run(RunNumber number) {
     for (const std::uint64_t page : run.pages) file_.release(page);
     memory_.packed -= run.bytes.capacity();
     memory_.on_disk -= run.pages.size() * file_.page_bytes();
+    if (run.is_buried) buried_on_disk_ -= run.pages.size() * file_.page_bytes();
     if (last_read_ == number) last_read_ = 0;
     free_runs_.push_back(number);
 }
@@ -108,7 +110,8 @@ void RecordStore::recount(ProcessMemory& counted, std::uint64_t awake, std::uint
 void RecordStore::write_out() {
     constexpr int most_at_once = 4;
     constexpr std::uint32_t pause_after_failure = 256;
-    for (int written = 0; written < most_at_once && memory_.resident() > budget_ && !line_.empty(); ++written) {
+    for (int written = 0; written < most_at_once && !line_.empty(); ++written) {
+        if (memory_.resident() <= budget_ && !runs_[line_.front()].is_buried) return;
         if (writes_to_skip_ != 0) {
             --writes_to_skip_;
             return;
@@ -140,6 +143,7 @@ void RecordStore::move_to_file(Run& run) {
     TANDEM_RARE("processes go to disk");
     memory_.packed -= std::exchange(run.bytes, {}).capacity();
     memory_.on_disk += padded;
+    if (run.is_buried) buried_on_disk_ += padded;
     run.pages = std::move(pages);
     line_.erase(run.in_line);
 }

@@ -40,7 +40,8 @@ public:
     ~RecordStore() = default;
 
     // `open` is the run that the caller is filling. Each has its own, so that its records lie together.
-    Address add(RunNumber& open, ByteView record);
+    // A run of *buried* records, which will seldom be read, goes to the file at once. It is no sign of short memory.
+    Address add(RunNumber& open, ByteView record, bool is_buried = false);
     void close(RunNumber& open);
     // Appends the record. Throws std::runtime_error if the file gives back other bytes than it was given.
     void read(Address address, Buffer& out);
@@ -50,7 +51,7 @@ public:
     // With its checksum.
     [[nodiscard]] std::size_t size_of(Address address) const;
 
-    [[nodiscard]] bool has_any_on_disk() const { return memory_.on_disk != 0; }
+    [[nodiscard]] bool has_any_on_disk() const { return memory_.on_disk != buried_on_disk_; }  // But for buried ones.
     [[nodiscard]] bool is_on_disk(Address address) const { return !runs_[address.run].pages.empty(); }
     // Starts to fetch it, from the disk or into the processor's cache. Many reads at once take little longer than one.
     void prefetch(Address address);
@@ -83,6 +84,7 @@ private:
         std::uint32_t salt = 0;  // Of its checksums, so that a page whose writing was lost cannot pass for its own.
         bool is_open = false;
         bool is_condemned = false;
+        bool is_buried = false;
         std::list<RunNumber>::iterator in_line;  // Set while it is closed and in memory.
     };
 
@@ -96,9 +98,10 @@ private:
     PagedFile file_;
     std::uint64_t budget_;
     ProcessMemory memory_;
+    std::uint64_t buried_on_disk_ = 0;
     std::vector<Run> runs_{1};
     std::vector<RunNumber> free_runs_;
-    std::list<RunNumber> line_;  // The closed runs in memory, oldest first.
+    std::list<RunNumber> line_;  // The closed runs in memory, oldest first, but after the buried ones.
     std::uint32_t runs_opened_ = 0;
     std::uint32_t writes_to_skip_ = 0;
 

@@ -1,5 +1,6 @@
 #include "runtime/state/residency.hpp"
 
+#include "base/protocol_11.hpp"
 #include "runtime/state/shard_state.hpp"
 
 namespace tandem::runtime {
@@ -119,7 +120,9 @@ bool Residency::should_rest(const Process& process, bool is_quiet, const RecordS
 
 bool Residency::rest(Process& process, RecordStore& store) {
     ProcessTable& table = shard_.processes;
-    const std::optional<RestingRecords::Packed> packed = table.records_.pack(process, shard_.program, store);
+    // A broadcast of protocol 10 would read every buried name.
+    const bool is_buried = process.has_ended() && shard_.protocol >= since::buried_names;
+    const std::optional<RestingRecords::Packed> packed = table.records_.pack(process, shard_.program, store, is_buried);
     process.cannot_rest = !packed;
     if (!packed) return false;
     const std::size_t place = process.place;
@@ -129,6 +132,7 @@ bool Residency::rest(Process& process, RecordStore& store) {
     shard_.digests.keep_name(process);
     table.free_awake(place);
     table.homes_[place] = {*packed, mark};
+    if (is_buried) table.names_.send_away(place);
     return true;
 }
 
@@ -315,7 +319,7 @@ void Residency::move_records(std::size_t bytes) {
         RestingRecords::Packed packed = table.homes_[place].packed();
         if (!table.records_.store()->should_move(packed.address)) continue;
         moved += table.record_size_at(place);
-        packed.address = table.records_.move(packed.address);
+        packed.address = table.records_.move(packed);
         table.homes_[place] = {packed, table.sweep_mark_at(place)};
     }
     if (to_move_.empty()) to_move_.shrink_to_fit();

@@ -6,23 +6,24 @@
 #include "base/check.hpp"
 
 // In the store a process is its body, with zero for the module's number, and then where that number stands.
+// A buried one has no module, and has its name and that name's length instead.
 
 namespace tandem::runtime {
 namespace {
 
-void put_module_place(Buffer& out, std::size_t place) {
+void put_last_number(Buffer& out, std::size_t number) {
     const std::size_t start = out.size();
-    wire::put(out, place);
+    wire::put(out, number);
     std::reverse(out.data() + start, out.data() + out.size());
 }
 
-std::size_t take_module_place(ByteView& packed) {
-    std::size_t place = 0;
+std::size_t take_last_number(ByteView& packed) {
+    std::size_t number = 0;
     for (unsigned shift = 0;; shift += 7) {
         const auto part = static_cast<std::uint8_t>(packed.back());
         packed.remove_suffix(1);
-        place |= std::size_t{part & 0x7FU} << shift;
-        if (part < 0x80U) return place;
+        number |= std::size_t{part & 0x7FU} << shift;
+        if (part < 0x80U) return number;
     }
 }
 
@@ -30,7 +31,7 @@ std::size_t take_module_place(ByteView& packed) {
 
 RestingRecords::~RestingRecords() {
     if (store_ == nullptr) return;
-    store_->close(open_);
+    begin_new_run();
     store_->recount(counted_, 0, 0);
 }
 
@@ -38,11 +39,15 @@ void RestingRecords::recount(RecordStore& store, std::uint64_t awake_bytes, std:
     (store_ = &store)->recount(counted_, awake_bytes, directory_bytes);
 }
 
-HabitNumber RestingRecords::habit_of(const Process& process, const Program* program) {
+HabitNumber RestingRecords::habit_of(const Process& process, const Program* program, bool is_buried) {
     constexpr std::size_t most_with_producers = 200;  // Every process may have a producer of its own.
-    const Habit vague{process.instance ? &process.instance.type() : nullptr, program,
-                      process.instance ? process.tally : std::uint16_t{0}, !process.producers.empty(),
-                      process.is_parked()};
+    const Habit vague{process.instance ? &process.instance.type() : nullptr,
+                      program,
+                      process.instance ? process.tally : std::uint16_t{0},
+                      !process.producers.empty(),
+                      process.is_parked(),
+                      process.has_ended(),
+                      is_buried};
     Habit habit = vague;
     if (process.producers.size() == 1) {
         process.producers.for_each([&](ProducerId producer, std::size_t bytes) {
@@ -59,15 +64,17 @@ HabitNumber RestingRecords::habit_of(const Process& process, const Program* prog
 }
 
 std::optional<RestingRecords::Packed> RestingRecords::pack(const Process& process, const Program* program,
-                                                           RecordStore& store) {
+                                                           RecordStore& store, bool is_buried) {
     if (habits_.size() > std::numeric_limits<HabitNumber>::max()) return std::nullopt;
     store_ = &store;
     bool is_loadable = true;
     scratch_.clear();
-    put_module_place(scratch_, runtime::write_body(process, 0, scratch_, &is_loadable));
+    const std::size_t module_at = runtime::write_body(process, 0, scratch_, &is_loadable);
+    if (is_buried) scratch_.append(process.name());
+    put_last_number(scratch_, is_buried ? process.name().size() : module_at);
     std::optional<Packed> packed;
     if (is_loadable && scratch_.size() <= largest_record)
-        packed = {store.add(open_, scratch_.view()), habit_of(process, program)};
+        packed = {add_scratch(is_buried), habit_of(process, program, is_buried)};
     if (scratch_.capacity() > 64 * limits::kib) scratch_ = Buffer();  // Each of a node's many shards has one.
     return packed;
 }
@@ -77,7 +84,8 @@ void RestingRecords::unpack(Packed packed, Process& process, Buffer& body) const
     store_->read(packed.address, body);
     const Habit& habit = habits_[packed.habit];
     ByteView bytes = body.view();
-    take_module_place(bytes);
+    const std::size_t last = take_last_number(bytes);
+    if (habit.is_buried) bytes.remove_suffix(last);
     wire::Reader in(bytes);
     read_body(
         process, in, [&](std::uint32_t /*module*/) { return habit.type; }, nullptr);
@@ -85,11 +93,13 @@ void RestingRecords::unpack(Packed packed, Process& process, Buffer& body) const
     process.tally = habit.tally;
 }
 
-void RestingRecords::write_body(Address address, std::uint32_t module, Buffer& out) const {
+void RestingRecords::write_body(Packed packed, std::uint32_t module, Buffer& out) const {
     const std::size_t start = out.size();
-    store_->read(address, out);
+    store_->read(packed.address, out);
     ByteView body = out.view().substr(start);
-    const std::size_t module_at = take_module_place(body);
+    const std::size_t last = take_last_number(body);
+    if (habits_[packed.habit].is_buried) return out.truncate(start + body.size() - last);
+    const std::size_t module_at = last;
     out.truncate(start + body.size());
     if (module_at == 0 || module == 0) return;
     const std::string rest(body.substr(module_at + 1));
@@ -98,16 +108,24 @@ void RestingRecords::write_body(Address address, std::uint32_t module, Buffer& o
     out.append(rest);
 }
 
+std::string_view RestingRecords::name_in(Address address) const {
+    named_.clear_after_burst();
+    store_->read(address, named_);
+    ByteView record = named_.view();
+    const std::size_t length = take_last_number(record);
+    return record.substr(record.size() - length);
+}
+
 void RestingRecords::release(Address address) {
     store_->release(address);
     ++released_;
 }
 
-RestingRecords::Address RestingRecords::move(Address address) {
+RestingRecords::Address RestingRecords::move(Packed packed) {
     scratch_.clear();
-    store_->read(address, scratch_);
-    const Address fresh = store_->add(open_, scratch_.view());
-    store_->release(address);
+    store_->read(packed.address, scratch_);
+    const Address fresh = add_scratch(habits_[packed.habit].is_buried);
+    store_->release(packed.address);
     return fresh;
 }
 

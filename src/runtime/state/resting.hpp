@@ -2,6 +2,7 @@
 // executing a log yields depends on which processes rest.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "runtime/state/process_record.hpp"
@@ -16,6 +17,8 @@ struct Habit {
     std::uint16_t tally = 0;
     bool has_other_producers = false;  // Only the record tells which.
     bool is_parked = false;
+    bool has_ended = false;  // As Process::has_ended.
+    bool is_buried = false;  // Its record has its name, which is in no memory.
     std::optional<ProducerId> only_producer;
     std::uint32_t producer_bytes = 0;  // The memory that this one takes in a process that is awake, rounded.
     friend bool operator==(const Habit&, const Habit&) = default;
@@ -44,17 +47,20 @@ public:
     [[nodiscard]] const Habit& habit(HabitNumber number) const { return habits_[number]; }
 
     // Empty if the state has grown too large, or might not load again.
-    std::optional<Packed> pack(const Process& process, const Program* program, RecordStore& store);
+    std::optional<Packed> pack(const Process& process, const Program* program, RecordStore& store, bool is_buried);
     // Fills in all but the name and the place, and calls no user code. The state stands for bytes in `body`.
     void unpack(Packed packed, Process& process, Buffer& body) const;
     // As write_body, for the process that was packed.
-    void write_body(Address address, std::uint32_t module, Buffer& out) const;
+    void write_body(Packed packed, std::uint32_t module, Buffer& out) const;
+    // Of one that is buried. Valid until it is next called.
+    [[nodiscard]] std::string_view name_in(Address address) const;
 
     void release(Address address);
     // To the newest run.
-    [[nodiscard]] Address move(Address address);
+    [[nodiscard]] Address move(Packed packed);
     void begin_new_run() {
-        if (store_ != nullptr) store_->close(open_);
+        if (store_ == nullptr) return;
+        for (RecordStore::RunNumber& open : open_) store_->close(open);
     }
     // Whether so many records have been released since it last said so.
     bool take_releases(std::size_t enough) { return released_ >= enough && std::exchange(released_, 0) != 0; }
@@ -64,14 +70,16 @@ public:
     void swap(RestingRecords& other) noexcept;
 
 private:
-    HabitNumber habit_of(const Process& process, const Program* program);
+    HabitNumber habit_of(const Process& process, const Program* program, bool is_buried);
+    Address add_scratch(bool is_buried) { return store_->add(open_[is_buried ? 1 : 0], scratch_.view(), is_buried); }
 
     RecordStore* store_ = nullptr;
-    RecordStore::RunNumber open_ = 0;
+    std::array<RecordStore::RunNumber, 2> open_{};  // The second is for buried records.
     ProcessMemory counted_;
     std::vector<Habit> habits_;
     std::size_t released_ = 0;
     Buffer scratch_;
+    mutable Buffer named_;
 };
 
 }  // namespace tandem::runtime

@@ -12,6 +12,7 @@
 #include "runtime/limits.hpp"
 #include "runtime/protocol_10/paced.hpp"
 #include "runtime/state/holds.hpp"
+#include "runtime/state/inputs_in_mail.hpp"
 #include "runtime/state/letters.hpp"
 #include "runtime/state/log_lines.hpp"
 #include "runtime/state/replies_in_mail.hpp"
@@ -34,6 +35,7 @@ struct BasicEvent {
 
     [[nodiscard]] BasicEvent<ByteView> view() const { return {cause, sender, message, producer, seq}; }
     [[nodiscard]] ByteView sending_process() const { return cause == Cause::input ? ByteView() : ByteView(sender); }
+    [[nodiscard]] InputsInMail::Id input_id() const { return {producer, seq}; }
     [[nodiscard]] bool is_note() const { return cause >= Cause::watch; }
     [[nodiscard]] bool is_from_process() const { return cause == Cause::message || cause == Cause::broadcast; }
 };
@@ -94,11 +96,12 @@ struct Ties {
     std::uint64_t inputs_in_mail = 0;
     std::uint64_t broadcasts_in_mail = 0;  // It follows from the mail.
     RepliesInMail replies_in_mail;         // Likewise.
-    bool broadcasts_are_first = false;     // Spares moving them forward again. Never affects execution.
-    bool presses_broadcasters = false;     // Until it has none left.
-    std::vector<Waiter> waiters;           // Oldest first.
-    Spool<Unsent> unsent;                  // Letters for which their run had no room, and all that it has sent since.
-    std::uint64_t unsent_leaving = 0;      // So many of those leave its group. It follows from them.
+    InputsInMail waiting_inputs;
+    bool broadcasts_are_first = false;  // Spares moving them forward again. Never affects execution.
+    bool presses_broadcasters = false;  // Until it has none left.
+    std::vector<Waiter> waiters;        // Oldest first.
+    Spool<Unsent> unsent;               // Letters for which their run had no room, and all that it has sent since.
+    std::uint64_t unsent_leaving = 0;   // So many of those leave its group. It follows from them.
     UnsentAge unsent_age;
 
     bool outlasts_turn = false;  // Its last turn ran out of time before the mail did.
