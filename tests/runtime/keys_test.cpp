@@ -7,6 +7,7 @@
 #include <deque>
 #include <random>
 
+#include "protocol/notice.hpp"
 #include "runtime/limits.hpp"
 
 namespace tandem::runtime {
@@ -16,6 +17,10 @@ using namespace std::chrono_literals;
 
 KeyId numbered_key(std::uint64_t number) {
     return {wire::Fixed64{hash64(std::to_string(number))}, wire::Fixed64{number}};
+}
+
+std::string awaited_notice() {
+    return seal(Notice{Notice::Kind::awaited, "w/1"});
 }
 
 std::string saved_keys(const KeyPages& pages) {
@@ -45,7 +50,8 @@ protected:
 
     std::uint64_t draw(std::uint64_t below) { return dice() % below; }
     std::string draw_process() { return fmt::format("w/{}", draw(40)); }
-    std::string draw_reply() { return std::string(draw(3) == 0 ? draw(draw(20) == 0 ? 2000 : 30) : 0, 'r'); }
+    std::string draw_reply() { return draw(5) == 0 ? awaited_notice() : draw_text(); }
+    std::string draw_text() { return std::string(draw(3) == 0 ? draw(draw(20) == 0 ? 2000 : 30) : 0, 'r'); }
 
     void add() {
         const std::string process = draw_process();
@@ -167,6 +173,23 @@ TEST_F(ManyKeys, LeaveNoErasedReplyOnDiskOnceTheyAreTidied) {
     spill.wipe_free_pages();
     EXPECT_EQ(file->contents.find("secret"), std::string::npos);
     EXPECT_TRUE(is_erased_reply(keys.reply(process_of(0), numbered_key(0).low)));
+}
+
+TEST_F(ManyKeys, AreAnsweredInAnyOrderWithoutTheDiskIfTheirRepliesWereDeferred) {
+    constexpr std::uint64_t waiting = 30'000;
+    for (std::uint64_t key = count; key < count + waiting; ++key)
+        keys.add_for_input("w/1", numbered_key(key), 7, awaited_notice(), {}, newest_protocol);
+    const auto key_at = [](std::uint64_t rank) { return numbered_key(count + rank * 7919 % waiting).low; };
+    const std::string on_disk = file->contents;
+    std::ranges::fill(file->contents, 0);  // Any read would fail its checksum.
+    for (std::uint64_t rank = 0; rank < waiting; ++rank) {
+        ASSERT_EQ(keys.reply("w/1", key_at(rank)), awaited_notice());
+        keys.set_reply("w/1", key_at(rank), std::to_string(rank));
+    }
+    ASSERT_TRUE(std::exchange(file->contents, on_disk) == std::string(on_disk.size(), 0));
+    keys.expire({});
+    for (std::uint64_t rank = 0; rank < waiting; rank += 7)
+        ASSERT_EQ(keys.reply("w/1", key_at(rank)), std::to_string(rank));
 }
 
 TEST_F(ManyKeys, TakeAboutHalfTheRoomInEachHalfOfASplit) {

@@ -1,6 +1,7 @@
 #include "runtime/state/key_pages.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.hpp"
 #include "base/rare.hpp"
@@ -12,6 +13,8 @@ namespace {
 // A saved point is this, if it follows from the name's hash as that of a name with no group does, or else one more
 // than itself.
 constexpr std::uint64_t saved_as_usual_point = 0;
+
+constexpr std::size_t changes_left_alone = 16'384;  // Until the next sweep.
 
 Point usual_point_of(wire::Fixed64 process) {
     return static_cast<Point>(static_cast<std::uint64_t>(process) >> 32U);
@@ -108,6 +111,14 @@ std::pair<std::vector<Key>, bool> KeyPages::read_and_edit(const Held& held) cons
 
 const Key& KeyPages::at(KeyNumber number) const {
     TANDEM_CHECK(first_ <= number && number < end_);
+    for (const KeysApart* const keys : {&changed_, &at_hand_}) {
+        const auto apart = keys->find(number);
+        if (apart == keys->end()) continue;
+        if (apart->second.edited_through == edits_) return apart->second.key;
+        found_ = apart->second.key;
+        edit(found_, apart->second.edited_through);
+        return found_;
+    }
     const auto& [first, held] = *std::prev(pages_.upper_bound(number));
     const Page& page = *held.page;
     if (!page.keys.empty() && held.edited_through == edits_) return page.keys[number - first];
@@ -131,6 +142,7 @@ KeyPages KeyPages::from(KeyNumber number) const {
     part.end_ = end_;
     if (part.empty()) return part;
     part.pages_.insert(std::prev(pages_.upper_bound(part.first_)), pages_.end());
+    part.changed_.insert(changed_.lower_bound(part.first_), changed_.end());
     part.edits_ = edits_;
     part.erasures_ = erasures_;
     part.kept_ = kept_;
@@ -211,9 +223,44 @@ void KeyPages::push_back(Key key) {
     bytes_ += bytes;
     ++end_;
     spill_oldest_pages();
+    if (changed_.size() > changes_left_alone) write_back_a_page();
+}
+
+void KeyPages::forget_change(KeyNumber number) {
+    const auto change = changed_.find(number);
+    if (change == changed_.end()) return;
+    changed_bytes_ -= std::min(changed_bytes_, change->second.key.reply.size());
+    changed_.erase(change);
+    if (changed_.empty()) changed_bytes_ = 0;  // An erasure may have shortened some.
+}
+
+void KeyPages::write_back_a_page() {
+    const KeyNumber end = end_of(std::prev(pages_.upper_bound(changed_.begin()->first)));
+    while (!changed_.empty() && changed_.begin()->first < end) {
+        const KeyNumber number = changed_.begin()->first;
+        const bool was_at_hand = at_hand_.contains(number);
+        open_page_of(number);
+        // It may have left in a split, and then its page says so.
+        if (const Key& key = at(number); !key.has_left) replace(number, key);
+        forget_change(number);
+        if (was_at_hand) keep_at_hand(number);
+    }
+    spill_oldest_pages();
+}
+
+void KeyPages::replace_reply(KeyNumber number, Key key) {
+    constexpr std::size_t most_changed_bytes = std::size_t{16} << 20U;
+    if (is_open(std::prev(pages_.upper_bound(number))->second)) return replace(number, std::move(key));
+    forget_change(number);
+    at_hand_.erase(number);
+    changed_bytes_ += key.reply.size();
+    changed_.emplace(number, Apart{std::move(key), edits_});
+    while (changed_bytes_ > most_changed_bytes) write_back_a_page();
 }
 
 void KeyPages::replace(KeyNumber number, Key key) {
+    forget_change(number);
+    at_hand_.erase(number);
     const auto held = open_page_of(number);
     Page& page = *held->second.page;
     Key& known = page.keys[number - held->first];
@@ -227,6 +274,14 @@ void KeyPages::replace(KeyNumber number, Key key) {
 }
 
 void KeyPages::drop_older(WallTime time, const std::function<void(const Key&)>& on_unplaced) {
+    constexpr int most_written_back = 128;
+    for (int page = 0; page < most_written_back && !changed_.empty(); ++page) write_back_a_page();
+    drop_pages_older(time, on_unplaced);
+    while (!changed_.empty() && changed_.begin()->first < first_) forget_change(changed_.begin()->first);
+    at_hand_.erase(at_hand_.begin(), at_hand_.lower_bound(first_));
+}
+
+void KeyPages::drop_pages_older(WallTime time, const std::function<void(const Key&)>& on_unplaced) {
     while (!empty()) {
         const Page& page = *pages_.begin()->second.page;
         const KeyNumber end = end_of(pages_.begin());
@@ -278,6 +333,9 @@ bool KeyPages::tidy_piece(std::size_t bytes) {
         std::ranges::move(keys, std::back_inserter(all));
         rewrite(first->first, std::move(all));
         spill_oldest_pages();
+    }
+    for (KeysApart* const keys : {&changed_, &at_hand_}) {
+        for (auto& [number, apart] : *keys) edit(apart.key, std::exchange(apart.edited_through, edits_));
     }
     tidied_through_ = tidying_through_;
     std::erase_if(erasures_, [&](const auto& erasure) { return erasure.second.number <= tidied_through_; });

@@ -66,6 +66,12 @@ public:
     void push_back(Key key);
     // Only its time, its digest and its reply may differ.
     void replace(KeyNumber number, Key key);
+    // The same if only the reply does. A page on disk is rewritten later, for all the replies that it has had by then.
+    void replace_reply(KeyNumber number, Key key);
+    // Until it is replaced, that key is read from memory.
+    void keep_at_hand(KeyNumber number) {
+        at_hand_.insert_or_assign(at_hand_.end(), number, Apart{at(number), edits_});
+    }
     // Drops keys from the front while they have left, or date from before `time`. It shows each unplaced one first.
     void drop_older(WallTime time, const std::function<void(const Key&)>& on_unplaced);
 
@@ -95,6 +101,13 @@ private:
     };
     using Pages = std::map<KeyNumber, Held>;  // By the number of their first key.
 
+    // A key that is in memory by itself.
+    struct Apart {
+        Key key;
+        EditNumber edited_through = 0;
+    };
+    using KeysApart = std::map<KeyNumber, Apart>;
+
     struct Erasure {
         EditNumber number = 0;
         bool tells_repeats = false;
@@ -113,6 +126,10 @@ private:
     [[nodiscard]] bool is_open(const Held& held) const;
     Pages::iterator open_page_of(KeyNumber number);
     void spill_oldest_pages();
+    // Puts what has changed into the first page that lacks some of it.
+    void write_back_a_page();
+    void forget_change(KeyNumber number);
+    void drop_pages_older(WallTime time, const std::function<void(const Key&)>& on_unplaced);
 
     Spill* spill_ = nullptr;
     Pages pages_;  // The first may begin with keys that have been dropped.
@@ -120,6 +137,9 @@ private:
     KeyNumber end_ = 0;
     std::uint64_t bytes_ = 0;
     Fifo<KeyNumber> in_memory_;  // Where those pages begin, oldest first. Some may have gone since.
+    KeysApart changed_;          // Their pages have earlier replies.
+    std::size_t changed_bytes_ = 0;
+    KeysApart at_hand_;
 
     EditNumber edits_ = 0;
     std::multimap<wire::Fixed64, Erasure> erasures_;  // By process, and then in order.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/protocol_11.hpp"
+#include "protocol/notice.hpp"
 #include "runtime/limits.hpp"
 
 namespace tandem::runtime {
@@ -21,7 +22,9 @@ Key make_key(std::string_view process, KeyId key, InputDigest digest, ByteView r
 }  // namespace
 
 std::optional<KeyNumber> Keys::number_of(wire::Fixed64 low, std::optional<wire::Fixed64> high) const {
-    for (const KeyNumber number : index_.candidates(static_cast<std::uint64_t>(low))) {
+    const auto awaited = high ? awaited_.end() : awaited_.find(low);
+    for (const KeyNumber number : awaited != awaited_.end() ? KeyIndex::Candidates{awaited->second}
+                                                            : index_.candidates(static_cast<std::uint64_t>(low))) {
         if (number < first_number()) break;
         const Key& key = pages_.at(number);
         if (!key.has_left && key.id == KeyId{low, high.value_or(key.id.high)}) return number;
@@ -58,7 +61,18 @@ void Keys::append(Key key) {
     }
     has_had_placed_ |= key.point.has_value();
     count(key, 1);
+    const wire::Fixed64 low = key.id.low;
+    const bool is_awaited = notice_in(key.reply, Notice::Kind::awaited).has_value();
     pages_.push_back(std::move(key));
+    note_reply(low, end_number() - 1, is_awaited);
+}
+
+void Keys::note_reply(wire::Fixed64 low, KeyNumber number, bool is_awaited) {
+    constexpr std::size_t most_awaited = std::size_t{1} << 18U;  // Further ones are only slower.
+    if (!awaited_.empty()) awaited_.erase(low);
+    if (!is_awaited || awaited_.size() >= most_awaited) return;
+    awaited_.emplace(low, number);
+    pages_.keep_at_hand(number);
 }
 
 void Keys::count(const Key& key, std::int64_t times) {
@@ -72,18 +86,21 @@ void Keys::count(const Key& key, std::int64_t times) {
     if (of_process == 0) bytes_by_process_.erase(key.process);
 }
 
-void Keys::change(KeyNumber number, const auto& alter) {
+Key Keys::altered(KeyNumber number, const auto& alter) {
     if (watcher_ != nullptr) watcher_->before_key_changes(number);
     Key key = pages_.at(number);
     count(key, -1);
     alter(key);
     count(key, 1);
-    pages_.replace(number, std::move(key));
+    return key;
 }
 
 void Keys::set_reply(std::string_view process, wire::Fixed64 low, ByteView reply) {
-    if (const std::optional<KeyNumber> number = number_of(mix(process, low), std::nullopt))
-        change(*number, [&](Key& key) { std::string(reply).swap(key.reply); });
+    const wire::Fixed64 mixed = mix(process, low);
+    const std::optional<KeyNumber> number = number_of(mixed, std::nullopt);
+    if (!number) return;
+    pages_.replace_reply(*number, altered(*number, [&](Key& key) { std::string(reply).swap(key.reply); }));
+    note_reply(mixed, *number, notice_in(reply, Notice::Kind::awaited).has_value());
 }
 
 std::vector<wire::Fixed64> Keys::processes_that_had(InputDigest digest) const {
@@ -101,13 +118,16 @@ void Keys::drop_replies(wire::Fixed64 hash_of_process, bool tells_repeats) {
     }
     if (!bytes_by_process_.contains(hash_of_process)) return;
     for (const KeyNumber number : pages_.unplaced(hash_of_process)) {
-        if (!pages_.at(number).reply.empty()) change(number, [&](Key& key) { key.erase_reply(tells_repeats); });
+        if (!pages_.at(number).reply.empty())
+            pages_.replace(number, altered(number, [&](Key& key) { key.erase_reply(tells_repeats); }));
     }
 }
 
 void Keys::expire(WallTime now) {
     pages_.drop_older(now - limits::key_age, [&](const Key& key) { count(key, -1); });
     index_.forget_below(first_number());
+    boost::unordered::erase_if(awaited_, [&](const auto& each) { return each.second < first_number(); });
+    if (awaited_.empty()) awaited_.rehash(0);
     has_had_placed_ &= !empty();
     std::string().swap(reply_);
 }
@@ -158,11 +178,12 @@ void Keys::absorb(Key loaded, const IsTruer& is_truer) {
     const std::optional<KeyNumber> number = number_of(loaded.id.low, loaded.id.high);
     if (!number) return append(std::move(loaded));
     if (!is_truer(loaded, pages_.at(*number))) return;
-    change(*number, [&](Key& known) {
+    const auto take_loaded = [&](Key& known) {
         known.since = loaded.since;
         known.digest = loaded.digest;
         known.reply.swap(loaded.reply);
-    });
+    };
+    pages_.replace(*number, altered(*number, take_loaded));
 }
 
 }  // namespace tandem::runtime

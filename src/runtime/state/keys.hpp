@@ -76,7 +76,9 @@ public:
 private:
     // With no high half, the latest that has the low one.
     [[nodiscard]] std::optional<KeyNumber> number_of(wire::Fixed64 low, std::optional<wire::Fixed64> high) const;
-    void change(KeyNumber number, const auto& alter);
+    // As `alter` leaves it, for the caller to put back.
+    Key altered(KeyNumber number, const auto& alter);
+    void note_reply(wire::Fixed64 low, KeyNumber number, bool is_awaited);
     void count(const Key& key, std::int64_t times);
 
     KeyPages pages_;
@@ -85,6 +87,8 @@ private:
     bool is_closed_ = false;
     bool has_had_placed_ = false;  // Since it was last empty.
     mutable std::string reply_;
+    // By their low halves, those whose replies have been deferred. Each sweep reads them, and one event may answer all.
+    boost::unordered_flat_map<wire::Fixed64, KeyNumber> awaited_;
 
     // Of the unplaced keys.
     std::uint64_t checksum_ = 0;

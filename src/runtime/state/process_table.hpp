@@ -142,7 +142,7 @@ public:
     }
     // Far cheaper, for one that rests and has a state. The bytes lie in `body`.
     [[nodiscard]] ByteView resting_state_at(std::size_t place, Buffer& body) const {
-        records_.write_body(homes_[place].packed().address, 0, body);
+        records_.write_body(homes_[place].packed(), 0, body);
         return state_in_body(body.view());
     }
     // As `peek`, for a record that was this table's when it was pinned in the store.
