@@ -91,7 +91,9 @@ protected:
 
     void expire() {
         now += 1h * draw(5);
+        const KeyNumber first = tables[0].first_number();
         for (Keys& keys : tables) keys.expire(now);
+        EXPECT_GE(tables[0].first_number(), first);
         forget_if([&](const Key& key) { return now - key.since > limits::key_age; });
     }
 
@@ -105,6 +107,10 @@ protected:
             ASSERT_EQ(tables[0].find(each.process, each.id).value_or(Key{.reply = "none"}).reply, each.key.reply);
         for (const Listed& each : std::exchange(gone, {})) ASSERT_FALSE(tables[0].contains(each.process, each.id));
         ASSERT_TRUE(saved_keys(tables[0].pages()) == saved_keys(tables[1].pages()));
+        Keys loaded;
+        for (KeyNumber number = tables[0].first_number(); number < tables[0].end_number(); ++number)
+            loaded.append(tables[0].pages().at(number));
+        ASSERT_EQ(loaded.checksum(), tables[0].checksum());
         ASSERT_TRUE(saved_keys(frozen) == saved_frozen);
         frozen = tables[0].pages().from(draw(tables[0].end_number() + 1));
         saved_frozen = saved_keys(frozen);
@@ -136,6 +142,23 @@ TEST_P(DrawnKeys, AreThoseOfAPlainList) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, DrawnKeys, testing::Range(0, 12));
+
+TEST(PartlyExpiredKeys, AreDroppedOnceThoughTheirPageHasGrownAndBeenCut) {
+    Spill spill{{.page_bytes = 1024}};
+    Keys keys;
+    keys.use(spill);
+    for (std::uint64_t key = 0; key < 22; ++key) {
+        const Protocol protocol = key == 19 ? oldest_protocol : newest_protocol;
+        keys.add_for_input("w/1", numbered_key(key), 7, "r", WallTime(key < 21 ? 0h : 10h), protocol);
+    }
+    keys.expire(WallTime(25h));
+    keys.drop_replies(wire::Fixed64{hash64("w/1")}, /*tells_repeats=*/true);  // Its notices are longer.
+    tidy_all(keys);
+    keys.expire(WallTime(26h));
+    EXPECT_EQ(keys.first_number(), 21);
+    EXPECT_EQ(keys.checksum(), 0);
+    EXPECT_FALSE(keys.has_any_of("w/1"));
+}
 
 class ManyKeys : public testing::Test {
 protected:

@@ -32,9 +32,12 @@ bool is_entry_full(const Turn& turn) {
     return turn.workspace.transcriber.bytes_so_far() > limits::transcript_bytes;
 }
 
-bool is_short_of_time(const Scheduler& scheduler, Duration debt, bool may_be_kept = true) {
-    return scheduler.debt > debt || scheduler.now < scheduler.yields_until ||
-           (may_be_kept && scheduler.now < scheduler.rations_until);
+bool is_short_of_time(const Scheduler& scheduler, Duration debt) {
+    return scheduler.debt > debt || scheduler.now < scheduler.yields_until;
+}
+
+bool is_rationing(const Scheduler& scheduler) {
+    return scheduler.now < scheduler.rations_until;
 }
 
 // While the node is watchful, every event is asked about and counted. Otherwise it pays nothing. A copy that follows
@@ -42,6 +45,7 @@ bool is_short_of_time(const Scheduler& scheduler, Duration debt, bool may_be_kep
 void choose_watchfulness(Turn& turn) {
     const Transcriber& transcriber = turn.workspace.transcriber;
     turn.is_watchful = transcriber.is_writing() ? is_short_of_time(turn.workspace.scheduler, debt_to_watch) ||
+                                                      is_rationing(turn.workspace.scheduler) ||
                                                       turn.round.phase != Round::Phase::none || is_entry_full(turn)
                                                 : transcriber.has_waits();
     if (turn.is_watchful) turn.workspace.handler_time.ask_for_sample();
@@ -60,8 +64,10 @@ bool should_wait(const Turn& turn, std::string_view name, const Event& event, bo
     const bool has_time =
         round.phase == Round::Phase::serving
             ? round.used_in_turn * round.members < round_time && scheduler.now >= scheduler.yields_until
-            : round.phase == Round::Phase::none && !is_short_of_time(scheduler, debt_to_act, may_be_kept);
-    return !has_time && scheduler.accounts.is_slow(Payers::of(name, event));
+            : round.phase == Round::Phase::none && !is_short_of_time(scheduler, debt_to_act);
+    if (!has_time) return scheduler.accounts.is_slow(Payers::of(name, event));
+    return round.phase == Round::Phase::none && may_be_kept && is_rationing(scheduler) &&
+           scheduler.accounts.has_slow_process(Payers::of(name, event));
 }
 
 void advance(Scheduler& scheduler, WallTime time) {
@@ -95,6 +101,7 @@ bool waits(Turn& turn, const Process& process, const Event& event) {
     if (!should_wait(turn, process.name(), event)) return false;
     if (!process.is_behind() && !has_room_for_mailbox(turn.shard, event)) return false;
     TANDEM_RARE("an event waits for its turn");
+    turn.round.has_told_to_wait = true;
     transcriber.note_wait(/*is_turned_away=*/false);
     return true;
 }
@@ -153,10 +160,9 @@ void end_round(Turn& turn) {
         // A flood is arriving, and others' messages wait behind it in the channels. It is soonest over if it is let in.
         if (scheduler.kept_since_round > flood_of_mail + 8 * round.events) round.rest = 4 * took;
         scheduler.taken_until = scheduler.now + 3 * took;
-        scheduler.rations_until = scheduler.now + round.rest + round_time;
-    } else {
-        scheduler.rations_until = {};
     }
+    const bool leaves_work = turn.round.is_out_of_time() && turn.round.has_told_to_wait;
+    scheduler.rations_until = leaves_work ? scheduler.now + turn.round.rest + round_time : WallTime{};
     if (scheduler.now < scheduler.yields_until) {
         scheduler.has_taken_over = false;
         turn.round.rest = std::max(turn.round.rest, round_time);

@@ -23,7 +23,7 @@ struct Scheduler {
     WallTime now;
     std::uint64_t kept_since_round = 0;  // Events that have joined some mail.
     WallTime taken_until;                // By rounds. That time pays no debt.
-    // The latest round ran out of time. Until the next, a slow event must not jump the queue by running in place.
+    // The latest round left work. Until the next, a slow process must not jump the queue by running in place.
     WallTime rations_until;
     // Clients have waited for a take-over, so for a moment after one, every slow event waits for them.
     bool has_taken_over = false;
@@ -35,6 +35,7 @@ struct Round {
     enum class Phase : std::uint8_t { none, coming, serving };
 
     Phase phase = Phase::none;
+    bool has_told_to_wait = false;
     Instant began;
     Duration used{};
     Duration used_in_turn{};

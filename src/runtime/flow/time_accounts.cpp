@@ -67,10 +67,14 @@ bool TimeAccounts::is_slow_beyond_one_part(std::uint64_t payer) const {
     return whole.used - find(whole.dearest_part).used >= std::max(beyond_chance, whole.events * slow_in_many_processes);
 }
 
-bool TimeAccounts::is_slow(const Payers& payers) const {
+bool TimeAccounts::has_slow_process(const Payers& payers) const {
     const Account process = find(payers.process);
-    return process.used >= std::max(beyond_chance, process.events * slow_in_one_process) ||
-           is_slow_beyond_one_part(payers.message) || is_slow_beyond_one_part(payers.handler);
+    return process.used >= std::max(beyond_chance, process.events * slow_in_one_process);
+}
+
+bool TimeAccounts::is_slow(const Payers& payers) const {
+    return has_slow_process(payers) || is_slow_beyond_one_part(payers.message) ||
+           is_slow_beyond_one_part(payers.handler);
 }
 
 bool TimeAccounts::has_long_events() const {

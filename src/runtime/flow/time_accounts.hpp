@@ -26,6 +26,7 @@ public:
     // Whether single events have lately taken so long that a client would notice one.
     [[nodiscard]] bool has_long_events() const;
 
+    [[nodiscard]] bool has_slow_process(const Payers& payers) const;
     // Whether its process is slow, or its message in several processes, or its handler on several messages too.
     [[nodiscard]] bool is_slow(const Payers& payers) const;
     // About what one such event takes. Zero if that is not known.

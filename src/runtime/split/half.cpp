@@ -61,6 +61,8 @@ std::shared_ptr<Half> set_aside_half(Turn& turn, ShardId child) {
     half->parked = take_names(parent.parked, range);
     half->awaiting_tick = take_names(parent.awaiting_tick, range);
     half->keys = parent.keys.divide(range);
+    // So that it soon saves a base, which is when the keys that have left stop taking room.
+    if (parent.keys.pages().has_untidy_split()) parent.killed_bytes += parent.keys.pages().bytes() / 2;
     half->consumers = share_consumers(parent);
     keep_own_part(turn, [&](ByteView process) { return !range.contains(point_of(process)); });
     return half;

@@ -285,7 +285,7 @@ void KeyPages::drop_pages_older(WallTime time, const std::function<void(const Ke
     while (!empty()) {
         const Page& page = *pages_.begin()->second.page;
         const KeyNumber end = end_of(pages_.begin());
-        if (page.latest < time && page.unplaced.empty()) first_ = end;
+        if (page.latest < time && page.unplaced.empty()) first_ = std::max(first_, end);
         for (; first_ < end; ++first_) {
             const Key& key = at(first_);
             if (!key.has_left && key.since >= time) return;

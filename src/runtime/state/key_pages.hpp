@@ -132,7 +132,7 @@ private:
     void drop_pages_older(WallTime time, const std::function<void(const Key&)>& on_unplaced);
 
     Spill* spill_ = nullptr;
-    Pages pages_;  // The first may begin with keys that have been dropped.
+    Pages pages_;  // They may begin with keys that have been dropped, and even with whole pages of such.
     KeyNumber first_ = 0;
     KeyNumber end_ = 0;
     std::uint64_t bytes_ = 0;
