@@ -31,7 +31,7 @@ Each is one run on a crowded machine, of the nodes' memory in five boxes.
 
 | | Before | After |
 |---|---|---|
-ENDED
+| Each further job, on three copies | 293 bytes in 0.6.1, from 5 to 10 million jobs | 56 bytes, from 2 to 4 million |
 | Each further client of an idle meter, on three copies, with 150,000 meters and 16 clients | 195 bytes | 105 bytes |
 
 For 60 to 90 s a shard also remembers each ending for watchers, in a hash table that is not counted here.

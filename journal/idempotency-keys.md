@@ -30,7 +30,13 @@ The keys of commands and erasures, and those of protocol 10, have no point. They
 
 Five boxes on one crowded machine began with one shard. Three C++ clients sent 16 million keyed inputs to 200,000 meters. Each figure is from one run.
 
-FIGURES
+| | |
+|---|---|
+| New keys a second | 277,000 to 561,000 in eight rounds, with none refused. The shard split once, for its work |
+| The nodes' memory, from 2 to 12 million keys | 353 to 488 MiB, or 4.7 bytes for a key on each copy, with the two shards' open tables. It then rose to 839 MiB, and was not traced |
+| The hosts' memory, through which bases pass | 0.7 to 2.1 GiB |
+| A bystander's longest wait | 0.08 to 0.38 s in seven rounds, and 1.1 s in one |
+| Repeats of old keys, with a box dead | 47,000 and 82,000 a second, in a later run with 4 million keys. Each was applied once |
 
 ## What is left
 
