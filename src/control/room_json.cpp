@@ -20,6 +20,7 @@ boost::json::object room_json(std::span<const Room> lanes) {
         {"stolen_cores", whole_cores(room.cores.stolen)},
         {"capacity_percent", std::ranges::min(lanes, {}, [](const Room& lane) { return lane.share.capacity_percent; })
                                  .share.capacity_percent},
+        {"slowed", std::ranges::any_of(lanes, [](const Room& lane) { return lane.share.is_slowed; })},
         {"spare_percent", room.spare_percent()},
         {"core_wait_percent", room.lane.waiting_percent},
         {"lane_delay_ms", whole_ms(room.lane_delay)},

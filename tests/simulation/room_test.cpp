@@ -96,6 +96,19 @@ TEST(Room, OnlyTheShardsOfABoxThatLosesCoresMoveAndEachOnceEitherWay) {
     EXPECT_LE(cluster.primaries_replaced(), 2 * share);
 }
 
+TEST(Room, NothingMovesWhileThereIsNoWork) {
+    Options options = costly_sites();
+    options.node_costs = {.cores = 1, .per_lane_kilobyte = 8ms};  // So that heartbeats ask for time that can be stolen.
+    Story story(options, {.cells = 0});
+    Cluster& cluster = story.cluster;
+    cluster.run_for(2s);
+    cluster.machine(robbed).stolen_percent = 65;
+    cluster.run_for(4s);
+    EXPECT_TRUE(cluster.host(robbed)->lane(0).room().share.is_slowed);
+    EXPECT_EQ(cluster.host(robbed)->lane(0).moves().kept[Hindrance::little_work], 4);
+    EXPECT_EQ(cluster.primaries_replaced(), 0);
+}
+
 // Though every backup is short too.
 TEST(Room, PrimariesLeaveTheBoxThatIsWorstOffAndNoneIsHandedBack) {
     Story story(costly_sites(), loaded);
@@ -149,7 +162,7 @@ TEST(Room, ASitesLossLeavesTheSoundBoxesAboutEqualWork) {
 TEST(Room, AShardThatFillsALaneByItselfStaysWhereItIs) {
     Options options = with_spares(0, with_boxes(3));
     options.shards = options.lanes = 1;
-    options.node_costs = {.cores = 4, .per_lane_kilobyte = 1800us};
+    options.node_costs = {.cores = 4, .per_lane_kilobyte = 2000us};
     Story story(options, {.cells = 40, .gap = 5ms});
     Cluster& cluster = story.cluster;
     const BoxId primary = story.member(0);

@@ -126,6 +126,7 @@ export interface BoxWork {
         idle_cores: number;
         stolen_cores: number;
         capacity_percent: number;
+        slowed: boolean;
         spare_percent: number;
         core_wait_percent: number;
         lane_delay_ms: number;

@@ -26,12 +26,12 @@ function conditionOf(box: BoxStatus, status: Status): Condition {
     if (isSilent(box, status) && box.state !== "drained") return { label: "silent", tone: "warn", rank: 1 };
     if (box.state !== "up") return { label: box.state, tone: "warn", rank: 2 };
     // Shortness comes and goes within seconds, so it leaves the card in its place.
-    return box.work?.room?.short_of
+    return box.work?.room?.short_of || box.work?.room?.slowed
         ? { label: "short", tone: "warn", rank: 3 }
         : { label: "up", tone: "good", rank: 3 };
 }
 
-/** What the box is short of now, and how many primaries it has handed over for lack of room. Empty if neither. */
+/** What the box is short of now, how far it is slowed, and how many primaries it has handed over. Empty if none. */
 export function roomInWords({ work }: BoxStatus): string {
     const room = work?.room;
     const delay = Math.max(room?.lane_delay_ms ?? 0, room?.link_delay_ms ?? 0);
@@ -40,9 +40,10 @@ export function roomInWords({ work }: BoxStatus): string {
         room.stolen_cores >= 0.1 && `${room.stolen_cores.toFixed(1)} cores stolen`,
         delay > 0 && `${delay} ms late`,
     ];
+    const slowness = room?.slowed && `slowed to ${room.capacity_percent}%`;
     const moved = Object.values(work?.relieved_of ?? {}).reduce((sum, count) => sum + count, 0);
     const relief = moved > 0 && `handed over ${countOf(moved, "shard", "shards")}`;
-    return [...(shortage || []), relief].filter(Boolean).join(" · ");
+    return [...(shortage || []), slowness, relief].filter(Boolean).join(" · ");
 }
 
 function square(node: NodeStatus, place: number, mostPrimaries: number): Element {

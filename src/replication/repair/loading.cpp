@@ -39,13 +39,15 @@ bool is_busy_waking(const LaneContext& lane, const Replica& replica) {
                                    lane.now - replica.last_piece_at() < lane.tuning.repair_yields_for);
 }
 
-// What waits at a partner is about to reach this lane, as entries and as letters.
-bool yields_to_partners(const LaneContext& lane) {
-    return lane.now - lane.spares_yield_since < lane.tuning.repair_yields_for / 2 &&
-           std::ranges::any_of(lane.peers.partners(), [&](Endpoint partner) {
-               const Room* const theirs = lane.rooms.of(partner.box);
-               return theirs != nullptr && theirs->share.is_pressed && !lane.peers.misses(partner.box, lane.now);
-           });
+// A storm presses some boxes sooner than others. What waits at a partner is about to reach this lane, and a lane that
+// is slowed may seem at ease only because it leads nothing, while others' commits wait for it.
+bool expects_pressure(const LaneContext& lane) {
+    const auto is_pressed = [&](Endpoint partner) {
+        const Room* const theirs = lane.rooms.of(partner.box);
+        return theirs != nullptr && theirs->share.is_pressed && !lane.peers.misses(partner.box, lane.now);
+    };
+    const Duration longest = lane.tuning.repair_yields_for / (lane.rooms.own().share.is_slowed ? 1 : 2);
+    return lane.now - lane.spares_yield_since < longest && std::ranges::any_of(lane.peers.partners(), is_pressed);
 }
 
 }  // namespace
@@ -64,7 +66,7 @@ void pace_waking(LaneContext& lane, std::span<Membership* const> memberships) {
     }
     // The further one reads its disk while the others replay.
     const std::size_t large_at_once = lane.leeway.is_ample() ? lane.tuning.replays_at_once + 1 : 1;
-    const bool may_begin = lane.leeway.lets_begin(lane.spares_yield_since) && !yields_to_partners(lane);
+    const bool may_begin = lane.leeway.lets_begin(lane.spares_yield_since) && !expects_pressure(lane);
     for (Membership* each : memberships) {
         if (!each->awaits_turn_to_wake()) continue;
         if (!may_begin || (waking >= large_at_once && bytes >= lane.tuning.waking_bytes))

@@ -81,6 +81,13 @@ std::string shortage_in_words(const json::value& box) {
                        delay > 0 ? fmt::format(", {} ms late", grouped(delay)) : "");
 }
 
+// Empty unless the box is to lead less than its share. That lasts some seconds longer than a shortage does.
+std::string slowness_in_words(const json::value& box) {
+    const json::value& work = field(box, "work");
+    if (text_at(box, "state") == "down" || field(field(work, "room"), "slowed") != true) return {};
+    return fmt::format("slowed to {}%", count_at(field(work, "room"), "capacity_percent"));
+}
+
 // Since the box's start. Empty if there were none.
 std::string relief_in_words(const json::value& box) {
     constexpr std::array causes{std::pair{"cores", "for cores"}, std::pair{"links", "for links"},
@@ -117,7 +124,7 @@ void print_boxes(const json::value& status) {
         std::string note = text_at(box, "fault");
         if (state != "down" && field(box, "reachable") != true) note = "not heard";
         if (note.empty() && field(box, "name") == field(status, "coordinator")) note = "coordinator";
-        for (const std::string& more : {shortage_in_words(box), relief_in_words(box)})
+        for (const std::string& more : {shortage_in_words(box), slowness_in_words(box), relief_in_words(box)})
             note += (note.empty() || more.empty() ? "" : "; ") + more;
         table.add({text_at(box, "name"), state, text_at(box, "address") + ":" + text_at(box, "port"),
                    grouped(count_at(box, "primaries")), grouped(count_at(box, "backups")), note});
