@@ -33,6 +33,9 @@ These are single runs on 24 machines, and each has other changes too, among them
 
 **Wrong guess:** that those were slow because they gave way. One had loaded nothing after 18 s, and was still reading its disk. The reader slept before each of a shard's thousands of entries, which probably took milliseconds each there. It now rests once for each megabyte.
 
+**Two more causes were found later.** A pressed lane waited 5 s before each spare, and now waits only before the first. And the least rate rose only while the lane was pressed, and fell again in each gap, though the rate itself stayed at its floor.
+With the first cure alone, sound boxes were done in 10 to 14 s on quick machines. Those that lost 44 to 53% of their time took 32 to 52 s, and replayed for 13 to 24 core-seconds in place of 5, since their logs grew meanwhile. The second cure has only a unit test.
+
 ## A copy that would replace a slow member
 
 **Wrong guess:** that no client waits for a copy while the map shows three complete members. On 24 machines one of the three had lost five cores, and took a shard's log at a third of its rate.
@@ -40,6 +43,11 @@ The shard was given a joiner, so its commits were quick again, and nothing slowe
 
 Only the primary sees this. Once a committed entry has been unsaved for 0.4 s, it sends the members `CopiesAwaited`, and their lanes stop pacing that shard. Calling the slow member incomplete would need no frame, but elections rely on that word.
 In the simulator such a joiner had its copy after 0.4 s, against 7.1 s under protocol 10, which lacks the frame. It has not been run on separate machines.
+
+## Other boxes' pressure
+
+A lane knew only its own pressure. Sound boxes began 9 to 11 loads within 5 s of a storm, while inputs still waited 2 to 5 s on others, and so did robbed boxes that led nothing.
+Lanes now tell their partners when they are pressed, and a lane begins no wake for 2.5 s while one of those is. A slowed lane waits 5 s. The gain was not measured alone.
 
 ## Loading and saving
 
@@ -69,7 +77,5 @@ Now only those from the first half of that stretch are. Its gain was not measure
 
 ## What is left
 
-- A lane knows only its own pressure. In the last runs, sound boxes began 9 to 11 loads within 5 s of the storm, for 0.4 cores, while inputs still waited 2 to 5 s on other boxes.
-- The spares that could relieve a short box's shards get no earlier turn.
 - A load's first piece checks and walks the whole snapshot, which holds its node for about 25 ms.
 - A spare could be sent only the bytes of each record that have changed, which we guess to be a quarter. Its source would need the spare's earlier snapshot.

@@ -3,6 +3,8 @@
 **Problem.** On 24 machines, other tenants take up to five of a machine's eight cores. After a site's loss the longest waits, of 3 to 9 s, were behind a box that had lost 3.5 cores and still led six shards.
 Yet there were 100 to 140 hand-overs in the 20 s after the loss.
 
+There were three designs. Today's is [the third](#third-design-one-rule-heirs-and-spares).
+
 ## Why the old relief failed
 
 Four rules moved primaries, and none knew of stolen cores.
@@ -80,9 +82,75 @@ One run, on older and slower machines that lost 16% of their time, waited **5.9 
 
 **Two later runs had both cures, and [neither showed a gain](where-the-time-goes.md#with-pacing-room-and-one-beat).** There were 154 and 168 calm hand-overs, and a box that had lost four cores kept seven shards.
 
-## What failed on the way
+## Third design: one rule, heirs and spares
 
-| Try | What happened | Now |
+### Why a robbed box led shards
+
+**Wrong guess:** that no backup looks prompt from a late box. In the simulator the second design emptied a box whose links were up to 500 ms late. And on real machines a robbed box is hardly ever *late*: at 67% theft its lane's and its links' delays read 0 to 2 ms.
+The resignations that it had sent may have been withdrawn claims, which use the same frame. We never reproduced the seven shards. Two other faults did show.
+
+- **A robbed box was handed shards.** A lane that was late, or whose node was, tried any backup that had kept up. A box that leads nothing keeps up. In one run a box that had lost 4.5 cores got its only shard by a hand-over 0.9 s into the storm, and the longest wait, of 3.5 s, was behind it.
+- **Receivers had to pass fixed thresholds,** for capacity, fullness and ease. With busy partners, simulated boxes of 18% capacity kept 1 or 2 of their 4 shards, and were then handed 3 or 4.
+
+So the rules for sharing, for shedding and for a late lane are now one, which only compares. The status says for each shard that a slowed box keeps why it does.
+
+### What a box can do in a storm
+
+These are four of the 16 survivors of one run. A lane's *cost* is the time for which it ran or waited for a core, divided by its primaries plus 8, and relative to the best box's.
+
+| Theft: calm; in the storm | Primaries | Cost: calm; in the storm |
+|---|---|---|
+| 4%; 2% | 19 | 1.0; 1.0 |
+| 16%; 11% | 16 | 1.6; 1.4 |
+| 37%; 22% | 15 | 1.6; 1.3 |
+| 64%; 64% | 1 | 2.4; 2.2 |
+
+1. **A lane that leads nothing still has a third of the work,** since it logs 40 shards. So work is now all copies' traffic, with a primary's counted five times, and capacity is plain speed. The second design divided primaries alone by a capacity that fell to 10%, which magnified every flicker.
+2. **Calm theft overstates a storm's** by about 15 points, unless it is very heavy. We take it that waking an idle core counts as theft.
+3. **The calm cost foretells the storm's better than theft does,** with a correlation of 0.96 against 0.87. It also sees a slower machine, as the second row's was. It now lowers the capacity, but gives no leave to move, since a lane with few shards looks dear by its heartbeats.
+
+### The parts
+
+| Part | Why |
+|---|---|
+| A move must gain a fifth, for long enough to pay for itself | A great gain moves a shard in 50 ms, and a marginal one never. It replaces four timers |
+| A lane is slowed only relative to its best partner | With equal theft, all lanes had begun to even out their ordinary differences |
+| An idle lane moves nothing | A cluster with no load had made 331 hand-overs in 66 s |
+| Traffic is averaged over 10 s, and was over 3 | In a storm a short box logs least, and so looked least strained (reasoned) |
+| A primary names its heir | Members had each guessed at the inflow, and tossed a coin by the shard's number. Naming is free, so it can be exact, and is done before the storm |
+| A primary calls a spare | After a site's loss a shard has two live copies. One box had 12 primaries at 58% capacity, beside a partner at 10% that could take none |
+
+We replayed the stolen time of three real runs, which lost about a fifth of their cores, into 24 simulated boxes with 96 shards, on three seeds each. A site died in a storm. The middle columns each lack one part of the design as it first ran on real machines.
+
+| | Second design | Third, as first run | Without heirs | Without calls | Without the cost | Third, today |
+|---|---|---|---|---|---|---|
+| Hand-overs in 17 calm seconds: mean | 32 | 24 | 24 | 23 | 19 | 22 |
+| Spares woken in those: mean | 0 | 5 | 8 | 0 | 9 | 10 |
+| Hand-overs in the 5 s after the loss: mean | 11 | 3 | 6 | 2 | 3 | 3 |
+| Most primaries on a box, where the mean is 6 | 8 to 11 | 8 to 10 | 8 or 9 | 8 to 10 | 8 to 10 | 8 to 10 |
+| The storm's p99, ms: median; worst | 137; 504 | 163; 216 | 257; 715 | 178; 485 | 137; 818 | 139; 546 |
+| Its longest wait, ms: median; worst | 450; 1,164 | 452; 1,520 | 711; 1,371 | 499; 1,089 | 479; 1,596 | 305; 933 |
+
+So the simulator shows fewer moves, and that heirs help, but no clear gain in the waits. The cost buys nothing there, where all machines are alike. Most of the calm moves that are left follow theft that really moved.
+
+On 24 quick machines that lost 10% of their time, the first form waited **0.65 s,** against 1.66 s for the commit that the day began with. With one box held to four cores it waited 1.15 s. Other changes came with it, so that gain is not all this design's.
+There were 53 and 33 hand-overs in the calm 23 s. Those runs showed three faults, whose cures are in the last column.
+
+| Seen | Now |
+|---|---|
+| Two sound boxes woke all 12 spares at once, unpaced, 1 s into the storm. Their partners were robbed, so we take it that they were called | A spare that the map has moved up is called only for a primary that is itself badly slowed. One that is wanted just in case waits until neither lane is pressed |
+| The box with 12 primaries had nowhere to put them | A shard keeps copies with room in two zones beforehand. That costs loads with no fault, so it needs one member under 40% and another under 60% |
+| A box with 50% theft and a tenth to spare kept 10 primaries while it loaded | A robbed lane that stays full loses a further quarter of its capacity |
+
+### Commits that need a robbed box
+
+A link's pace allows what the link delivers in about 35 ms. If the other kernel acknowledges after 150 ms, that looks like a queue, and each shard gets 64 KB in a round trip. A storm needs about six times that.
+We first added the robbed box's delay to the pace's horizon. A model of the pace then still passed only 2 of 10 MB in its second second, since its estimate rises slowly. So the unpaced bytes grow instead, to 320 KB or more, while either end loses a quarter of its cores.
+**That is not measured.** The simulator's links and the benchmark's short boxes acknowledge at once.
+
+## What failed in the first two designs
+
+| Try | What happened | The cure then |
 |---|---|---|
 | Give a shard to whoever has the most ease at that moment | With all boxes equally robbed, every lane chose the one that had a quiet moment, and 38 shards moved in 4 s | A partner's ease falls at once and rises slowly |
 | Shed whenever late | A shard that was sending a backlog to a returning member made each next lane late | Unless cores are stolen, a shard stays for 2 s, and for longer after each move |
@@ -105,7 +173,8 @@ In two runs, 54 of 121 take-overs showed by 0.5 s and all but 7 by 0.6 s. Less t
 ## What is left
 
 - A returning box whose lane is filled by catching up may get only one of two busy shards back, or be taken down again for a stuck lane. `Room.ADeadBoxsBusyPrimaries*` demanded both within 5 s, which held by luck: it failed on two seeds of eight, and on others with 10 s. It now demands one.
-- Shortness that moves every 2 s is followed too slowly. A look takes 0.3 s, and a lane that is already full hands over late.
-- A shard can go only to its two live backups, and after a site's loss to one. Nothing wakes a spare on a box with room for that.
-- Capacity follows only stolen time and shedding. A neighbour on the same kernel shows only once the box is full.
+- **The map's verdict on a lost site makes every shard claim a new term,** 0.3 to 0.8 s after the loss and so amid the storm. Members refuse entries from their promise until the slowest has answered. On slow machines the shards with a commit over 100 ms old rose from 20 to 99 within 0.2 s.
+  Putting the claim off is safe, but until it is made, one more death stops a shard until a box returns. Letting members take the same primary's older term meanwhile would change the rules of commit, and needs the model first. Neither was built.
+- A robbed box still follows 24 shards, for 1.5 of its 3.5 cores, and is one of three disks for most of them after a site's loss.
+- A spare takes about 2 s to be of use, so a box that is robbed just before a storm still forces shards on its partners.
 - Clients over HTTP, and the other languages' libraries, are not told of room or of missed boxes. No client returns to a box that it has left.

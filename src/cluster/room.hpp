@@ -46,10 +46,10 @@ struct Share {
 
     std::uint32_t capacity_percent = 100;  // Of a sound lane's speed.
     std::uint32_t primaries = 0;
-    std::uint64_t led = 0;      // The load of those,
-    std::uint64_t logged = 0;   // and of all its copies.
-    std::uint64_t cost = 0;     // Picoseconds of its thread for each byte of work. Zero unless it is busy.
-    Duration overworked_for{};  // It has been full, and work has waited at most of its primaries.
+    std::uint64_t led = 0;       // The load of those,
+    std::uint64_t logged = 0;    // and of all its copies.
+    std::uint64_t cost = 0;      // Picoseconds of its thread for each byte of work. Zero unless it is busy.
+    bool is_overworked = false;  // It has been full for a while, and is robbed or keeps work waiting.
     bool is_slowed = false;
     bool is_burdened = false;  // It is slowed, or leads for a box that is. Any other lane keeps its own shards.
     bool is_pressed = false;   // Its own repairs give way.
@@ -83,9 +83,9 @@ struct Room {
         return link_delay >= long_delay ? Shortage::links : Shortage::none;
     }
     [[nodiscard]] bool is_short() const { return shortage() != Shortage::none; }
-    // One figure for its lateness. A burst may fill a sound lane for a moment, and harm nobody.
+    // One figure for its lateness.
     [[nodiscard]] Duration delay() const {
-        return std::max({lane_delay, link_delay, std::min(share.overworked_for / 10, 3 * long_delay)});
+        return std::max({lane_delay, link_delay, share.is_overworked ? long_delay : Duration{}});
     }
 };
 

@@ -13,8 +13,8 @@ void send_to_all(LaneContext& from, const auto& frame) {
     }
 }
 
-// A box that loses its cores acknowledges late, however empty its links are. They must hold that much more, or each
-// shard would get only its unpaced bytes in a round trip, and the commits that need that box would fall behind.
+// A box that loses its cores acknowledges late, however empty its links are. Their pace takes that for a queue, so a
+// shard gets only its unpaced bytes in each round trip, and the commits that need that box would fall behind.
 Duration kernel_delay(const Room* room) {
     using std::chrono::milliseconds;
     if (room == nullptr || !room->loses_cores()) return {};
@@ -45,12 +45,15 @@ void LaneContext::sweep_full_disks() {
     std::erase_if(full_disks, [&](const auto& each) { return now - each.second > 5 * tuning.idle_heartbeat; });
 }
 
+std::size_t LaneContext::unpaced_bytes_to(BoxId box) const {
+    const Duration delay = std::max(kernel_delay(&rooms.own()), kernel_delay(rooms.of(box)));
+    return LinkPace::unpaced_bytes * static_cast<std::size_t>(1 + delay / tuning.heartbeat);
+}
+
 const LinkPace& LaneContext::look_at_link_to(BoxId box) {
     LinkPace& pace = link_paces[box];
-    if (!pace.wants_a_look(now)) return pace;
-    const Duration of_kernels = std::max(kernel_delay(&rooms.own()), kernel_delay(rooms.of(box)));
-    const Duration horizon = tuning.heartbeat + 2 * peers.distance_to(box) + of_kernels;
-    pace.look(ports.undelivered_bytes({box, self.lane}), horizon, now);
+    if (pace.wants_a_look(now))
+        pace.look(ports.undelivered_bytes({box, self.lane}), tuning.heartbeat + 2 * peers.distance_to(box), now);
     return pace;
 }
 

@@ -134,6 +134,8 @@ struct LaneContext {
         wire::put_frame<to_node::Any>(ports.node_outbox(node), frame);
     }
 
+    // What one shard may have unanswered on the log link to that box, whatever its pace.
+    [[nodiscard]] std::size_t unpaced_bytes_to(BoxId box) const;
     // Brings the pace of the log link to that box up to date.
     const LinkPace& look_at_link_to(BoxId box);
     // Whether full disks leave the shard with too few members that have room. Any others it can do without, so it goes

@@ -58,6 +58,15 @@ TEST_F(LeewayOfALane, RisesToAHalfWhileThePressureLasts) {
     EXPECT_NEAR(send_for(60s, Lane::pressed), 0.5, 0.01);
 }
 
+TEST_F(LeewayOfALane, RisesTooWhileThePressureComesAndGoes) {
+    double rate = 0;
+    for (int round = 0; round < 100; ++round) {
+        send_for(100ms, Lane::pressed);
+        rate = send_for(200ms, Lane::calm);
+    }
+    EXPECT_NEAR(rate, 0.5, 0.05);
+}
+
 TEST_F(LeewayOfALane, KeepsUpWithAnEighthOfTheLogHoweverLongItIsPressed) {
     logged_in_a_sweep = 6 * tuning.repair_bytes_per_ms * (tuning.sweep_interval / 1ms);
     EXPECT_NEAR(send_for(60s, Lane::pressed), 0.75, 0.01);

@@ -15,10 +15,13 @@ constexpr double gain_for_a_new_heir = 1.03;
 constexpr std::uint32_t capacity_of_equals = 85;
 constexpr Duration naming_shows_after = 100ms;
 // Waking costs about a core-second, and a further copy then executes. So it takes more to begin than to go on.
-constexpr std::uint32_t capacity_to_call = 40;
-constexpr std::uint32_t capacity_to_dismiss = 65;
+constexpr std::uint32_t bad_capacity = 40;
+constexpr std::uint32_t capacity_with_room = 60;
+constexpr std::uint32_t recovery_to_dismiss = 20;
 constexpr double gain_to_call = 1.3;
-constexpr Duration call_after = 400ms;
+constexpr Duration call_for_relief_after = 400ms;
+constexpr Duration call_gap = 250ms;
+constexpr Duration call_in_case_after = 1500ms;
 
 bool is_usable(const LaneContext& lane, const Follower& follower) {
     return follower.unbroken && !follower.differs && lane.rooms.of(follower.box) != nullptr &&
@@ -43,8 +46,8 @@ std::optional<BoxId> Heirs::heir_of(ShardId shard) const {
 
 std::optional<BoxId> Heirs::called_for(ShardId shard) const {
     const auto call = calls_.find(shard);
-    if (call == calls_.end() || call->second.is_wanted.length(lane_.now) < call_after) return std::nullopt;
-    return call->second.spare;
+    const bool holds = call != calls_.end() && call->second.is_made && call->second.is_wanted.lasts(lane_.now);
+    return holds ? std::optional(call->second.spare) : std::nullopt;
 }
 
 bool Heirs::is_lost_with(BoxId box, BoxId other) const {
@@ -88,34 +91,65 @@ std::optional<BoxId> Heirs::best_heir(const Membership& membership) const {
     return is_one_burdened ? std::optional(std::get<BoxId>(*best)) : usual_heir(*lane_.map, shard, lane_.self.box);
 }
 
-// One is wanted to relieve this lane, or else to inherit from it.
-std::optional<BoxId> Heirs::wanted_spare(const Membership& membership) const {
+// Any one zone may be lost, so a shard needs copies with room in two. That can wait, but a lane that is badly slowed
+// and has no backup to go to needs a spare at once.
+std::optional<Heirs::Wish> Heirs::wanted_spare(const Membership& membership) const {
     const ShardId shard = membership.replica.shard();
     const Share& own = lane_.rooms.own().share;
     const std::optional<BoxId> called = called_for(shard);
-    const auto is_badly_slowed = [&](const Share& share) {
-        return share.is_slowed && share.capacity_percent < (called ? capacity_to_dismiss : capacity_to_call);
+    const auto is_below = [&](const Share& share, std::uint32_t percent) {
+        return share.is_slowed && share.capacity_percent < percent + (called ? recovery_to_dismiss : 0);
     };
-    double strain_without = std::numeric_limits<double>::max();
-    bool are_backups_slowed = true;
-    std::optional<std::pair<double, BoxId>> best;
+    const auto has_room = [&](const Share& share) { return !is_below(share, capacity_with_room); };
+    const auto is_badly_slowed = [&](const Share& share) { return is_below(share, bad_capacity); };
+    const auto strain_at = [&](const Follower& follower) {
+        return lane_.rooms.of(follower.box)->share.strain(lane_.relief.load_of(shard));
+    };
+    boost::container::static_vector<BoxId, most_members> with_room;
+    boost::container::static_vector<const Follower*, most_members> spares;
+    if (has_room(own)) with_room.push_back(lane_.self.box);
+    bool is_one_badly_slowed = is_badly_slowed(own);
+    double least_strain_without = std::numeric_limits<double>::max();
     for (const Follower& follower : membership.primary->replicator().followers()) {
         if (!is_usable(lane_, follower)) continue;
         const Share& theirs = lane_.rooms.of(follower.box)->share;
-        const double strain = theirs.strain(lane_.relief.load_of(shard));
-        if (!follower.only_logs() && follower.box != called && lane_.map->executes(shard, follower.box)) {
-            strain_without = std::min(strain_without, strain);
-            are_backups_slowed = are_backups_slowed && is_badly_slowed(theirs);
-        } else if (is_badly_slowed(own) || !is_lost_with(follower.box, lane_.self.box)) {
-            // One that is awake already needs no gain.
-            const std::pair rank(follower.only_logs() && follower.box != called ? gain_to_call * strain : strain,
-                                 follower.box);
-            if (!is_badly_slowed(theirs)) best = best ? std::min(*best, rank) : rank;
+        const bool is_roomy = has_room(theirs);
+        if (follower.only_logs() || follower.box == called || !lane_.map->executes(shard, follower.box)) {
+            if (is_roomy) spares.push_back(&follower);
+            continue;
         }
+        is_one_badly_slowed = is_one_badly_slowed || is_badly_slowed(theirs);
+        if (is_roomy) with_room.push_back(follower.box);
+        least_strain_without = std::min(least_strain_without, strain_at(follower));
     }
-    if (!best || strain_without == std::numeric_limits<double>::max()) return std::nullopt;
-    const bool is_needed = are_backups_slowed || (is_badly_slowed(own) && own.strain() < gain_to_call * strain_without);
-    return is_needed && best->first < strain_without ? std::optional(best->second) : std::nullopt;
+    if (!is_one_badly_slowed || spares.empty()) return std::nullopt;
+    const auto is_beside_one_with_room = [&](const Follower* spare) {
+        return !with_room.empty() && is_lost_with(spare->box, with_room.front());
+    };
+    const Follower* const best = std::ranges::min(spares, {}, [&](const Follower* spare) {
+        return std::tuple(spare->box != called, is_beside_one_with_room(spare), spare->only_logs(), strain_at(*spare));
+    });
+    if (is_badly_slowed(own) &&
+        std::max(own.strain() / gain_to_call, gain_to_call * strain_at(*best)) < least_strain_without)
+        return Wish{best->box, call_for_relief_after};
+    // One that the map has moved up wakes in its turn, and does not hurry into a storm.
+    const bool is_due_anyway = best->only_logs() && lane_.map->executes(shard, best->box);
+    if (with_room.size() >= 2 || is_beside_one_with_room(best) || is_due_anyway) return std::nullopt;
+    return Wish{best->box, call_in_case_after};
+}
+
+void Heirs::call(ShardId shard, const Wish& wish) {
+    Call& call = calls_[shard];
+    if (!call.is_wanted.lasts(lane_.now)) call.is_made = false;
+    call.is_wanted.note(true, lane_.now);
+    call.spare = wish.spare;
+    const bool is_pressed = lane_.is_pressed() || lane_.rooms.of(wish.spare)->share.is_pressed;
+    if (call.is_made || call.is_wanted.length(lane_.now) < wish.after || lane_.now < call_at_ ||
+        (wish.after == call_in_case_after && is_pressed))
+        return;
+    TANDEM_RARE("a spare is called for its room");
+    call.is_made = true;
+    call_at_ = lane_.now + call_gap;
 }
 
 void Heirs::sweep(std::span<Membership* const> memberships) {
@@ -125,11 +159,7 @@ void Heirs::sweep(std::span<Membership* const> memberships) {
     for (const Membership* each : memberships) {
         const ShardId shard = each->replica.shard();
         if (!each->leads_steadily()) continue;
-        if (const auto spare = lane_.peers.has_work(lane_.now) ? wanted_spare(*each) : std::nullopt) {
-            TANDEM_RARE("a spare is wanted for its room");
-            calls_[shard].is_wanted.note(true, lane_.now);
-            calls_[shard].spare = *spare;
-        }
+        if (const auto wish = lane_.peers.has_work(lane_.now) ? wanted_spare(*each) : std::nullopt) call(shard, *wish);
         if (lane_.now < name_at_) continue;
         const std::optional<BoxId> heir = best_heir(*each);
         if (heir == heir_of(shard)) continue;

@@ -18,6 +18,7 @@ constexpr double cost_of_a_move = 0.1;          // So a gain of 1.3 must last fo
 constexpr double surcharge_without_room = 1.3;  // The new primary's node would first have to catch up.
 constexpr std::uint32_t busy_percent = 15;      // A sound lane with less to do has no need to share.
 constexpr Duration busy_remembered = 5s;
+constexpr Duration longest_burst = 500ms;  // One may fill a lane for a moment, and harm nobody.
 constexpr Duration move_gap = 50ms;
 constexpr Duration gift_shows_after = 300ms;
 constexpr Duration rest_of_a_node = 5s;
@@ -121,7 +122,8 @@ double Relief::look_at_copies(std::span<Membership* const> memberships, Duration
         node.is_late.note(starves || lag > lane_.tuning.lag_of_many, now);
     }
     const Room& own = lane_.rooms.own();
-    overworked_lane_.note(own.is_full() && 2 * holding > own.share.primaries, now);
+    const bool is_robbed = own.loses_cores() && own.share.is_slowed;
+    overworked_lane_.note(own.is_full() && (is_robbed || 2 * holding > own.share.primaries), now);
     return work;
 }
 
@@ -133,7 +135,7 @@ bool Relief::is_impaired(BoxId box) const {
 void Relief::publish_share(std::span<Membership* const> memberships) {
     Share share{.capacity_percent = capacity_.percent(),
                 .cost = capacity_.cost(),
-                .overworked_for = overworked_lane_.length(lane_.now),
+                .is_overworked = overworked_lane_.length(lane_.now) >= longest_burst,
                 .is_slowed = capacity_.is_slowed(),
                 .is_pressed = lane_.is_pressed()};
     bool has_refugees = false;

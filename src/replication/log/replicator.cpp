@@ -173,10 +173,11 @@ void Replicator::ship_through(Follower& follower, LogIndex last) {
     if (follower.window_start < log.base().index) return;  // It must first say where it stands.
     if (follower.gives_way) return TANDEM_RARE("a follower gives way on full links");
     LogIndex through = follower.sent;
+    const std::size_t unpaced = lane_.unpaced_bytes_to(follower.box);
     const auto has_room = [&] {
         const std::size_t unanswered = log.bytes_between(follower.window_start, through);
         if (unanswered >= lane_.tuning.window_bytes) return false;
-        if (unanswered < LinkPace::unpaced_bytes || lane_.look_at_link_to(follower.box).has_room()) return true;
+        if (unanswered < unpaced || lane_.look_at_link_to(follower.box).has_room()) return true;
         follower.link_full_at = lane_.now;
         return false;
     };

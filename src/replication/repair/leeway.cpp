@@ -41,7 +41,7 @@ void Leeway::judge(bool is_pressed, std::uint64_t logged_bytes, Instant now) {
         const bool may_rise = credit <= 0 && ease_ == 1;
         surplus *= is_pressed ? fall : std::exp2((may_rise ? passed : -passed) / probing_time);
         surplus = std::clamp(surplus, 1.0, most_surplus);
-        const bool is_held_back = credit <= 0 && is_pressed;
+        const bool is_held_back = credit <= 0 && !is_ample();  // Pressure that comes and goes does that too.
         urgency = std::clamp(urgency * std::exp2((is_held_back ? passed : -passed) / urging_time), 1.0, most_urgency);
         const double ease = std::max(ease_, least_ease * urgency);
         const double rate = ease * surplus * static_cast<double>(tuning_.repair_bytes_per_ms);
