@@ -90,7 +90,7 @@ One run, on older and slower machines that lost 16% of their time, waited **5.9 
 The resignations that it had sent may have been withdrawn claims, which use the same frame. We never reproduced the seven shards. Two other faults did show.
 
 - **A robbed box was handed shards.** A lane that was late, or whose node was, tried any backup that had kept up. A box that leads nothing keeps up. In one run a box that had lost 4.5 cores got its only shard by a hand-over 0.9 s into the storm, and the longest wait, of 3.5 s, was behind it.
-- **Receivers had to pass fixed thresholds,** for capacity, fullness and ease. With busy partners, simulated boxes of 18% capacity kept 1 or 2 of their 4 shards, and were then handed 3 or 4.
+- **Receivers had to pass fixed thresholds,** for capacity, fullness and ease. With busy partners, simulated boxes of 18% capacity kept 1 or 2 of their 4 shards, and one later led 4.
 
 So the rules for sharing, for shedding and for a late lane are now one, which only compares. The status says for each shard that a slowed box keeps why it does.
 
@@ -125,7 +125,7 @@ We replayed the stolen time of three real runs, which lost about a fifth of thei
 | | Second design | Third, as first run | Without heirs | Without calls | Without the cost | Third, today |
 |---|---|---|---|---|---|---|
 | Hand-overs in 17 calm seconds: mean | 32 | 24 | 24 | 23 | 19 | 22 |
-| Spares woken in those: mean | 0 | 5 | 8 | 0 | 9 | 10 |
+| Spares woken in those: mean | 0 | 5 | 8 | 0 | 8 | 10 |
 | Hand-overs in the 5 s after the loss: mean | 11 | 3 | 6 | 2 | 3 | 3 |
 | Most primaries on a box, where the mean is 6 | 8 to 11 | 8 to 10 | 8 or 9 | 8 to 10 | 8 to 10 | 8 to 10 |
 | The storm's p99, ms: median; worst | 137; 504 | 163; 216 | 257; 715 | 178; 485 | 137; 818 | 139; 546 |
