@@ -142,6 +142,9 @@ There were 53 and 33 hand-overs in the calm 23 s. Those runs showed three faults
 | The box with 12 primaries had nowhere to put them | A shard keeps copies with room in two zones beforehand. That costs loads with no fault, so it needs one member under 40% and another under 60% |
 | A box with 50% theft and a tenth to spare kept 10 primaries while it loaded | A robbed lane that stays full loses a further quarter of its capacity |
 
+**Wrong guess:** that no veto at all was needed. After all five boxes of a simulated cluster had lost 80% of their cores, one led nothing, and so looked best, while its nodes were still a second behind. It was handed shards and handed them straight back, over 100 moves in 7 s.
+So only a robbed lane now hands over to a backup whose node is late, a shard that has come back stays for 1.5 s or more, and a partner's lateness is remembered for 2 s. That story now has 8 to 46 moves. The table is from before this.
+
 ### Commits that need a robbed box
 
 A link's pace allows what the link delivers in about 35 ms. If the other kernel acknowledges after 150 ms, that looks like a queue, and each shard gets 64 KB in a round trip. A storm needs about six times that.

@@ -18,7 +18,8 @@ constexpr double cost_of_a_move = 0.1;          // So a gain of 1.3 must last fo
 constexpr double surcharge_without_room = 1.3;  // The new primary's node would first have to catch up.
 constexpr std::uint32_t busy_percent = 15;      // A sound lane with less to do has no need to share.
 constexpr Duration busy_remembered = 5s;
-constexpr Duration longest_burst = 500ms;  // One may fill a lane for a moment, and harm nobody.
+constexpr Duration longest_burst = 500ms;     // One may fill a lane for a moment, and harm nobody.
+constexpr Duration lateness_remembered = 2s;  // When all links are full, boxes are late by turns.
 constexpr Duration move_gap = 50ms;
 constexpr Duration gift_shows_after = 300ms;
 constexpr Duration rest_of_a_node = 5s;
@@ -35,21 +36,6 @@ Figure of_the_first_third(std::vector<Figure> figures, auto order) {
     const auto third = figures.begin() + std::ssize(figures) / 3;
     std::ranges::nth_element(figures, third, order);
     return *third;
-}
-
-Capacity::Partners look_at_partners(const LaneContext& lane) {
-    std::vector<Duration> delays;
-    std::vector<std::uint64_t> costs;
-    std::uint32_t best_capacity = 0;
-    for (const Endpoint partner : lane.peers.partners()) {
-        const Room* const theirs = lane.rooms.of(partner.box);
-        if (theirs == nullptr || !lane.map->boxes[partner.box].serves()) continue;
-        delays.push_back(theirs->delay());
-        best_capacity = std::max(best_capacity, theirs->share.capacity_percent);
-        if (theirs->share.cost != 0) costs.push_back(theirs->share.cost);
-    }
-    return {of_the_first_third(std::move(delays), std::greater<>{}),
-            of_the_first_third(std::move(costs), std::less<>{}), best_capacity == 0 ? 100 : best_capacity};
 }
 
 }  // namespace
@@ -93,6 +79,24 @@ void Relief::note_gift(ShardId shard, BoxId box) {
     gifts = {(lane_.now < gifts.show_at ? gifts.load : 0) + load_of(shard), lane_.now + gift_shows_after};
 }
 
+Capacity::Partners Relief::look_at_partners() {
+    std::vector<Duration> delays;
+    std::vector<std::uint64_t> costs;
+    std::uint32_t best_capacity = 0;
+    for (const Endpoint partner : lane_.peers.partners()) {
+        const Room* const theirs = lane_.rooms.of(partner.box);
+        if (theirs == nullptr || !lane_.map->boxes[partner.box].serves()) continue;
+        Lateness& lateness = lateness_[partner.box];
+        if (theirs->delay() >= lateness.delay || lane_.now >= lateness.until)
+            lateness = {theirs->delay(), lane_.now + lateness_remembered};
+        delays.push_back(lateness.delay);
+        best_capacity = std::max(best_capacity, theirs->share.capacity_percent);
+        if (theirs->share.cost != 0) costs.push_back(theirs->share.cost);
+    }
+    return {of_the_first_third(std::move(delays), std::greater<>{}),
+            of_the_first_third(std::move(costs), std::less<>{}), best_capacity == 0 ? 100 : best_capacity};
+}
+
 double Relief::look_at_copies(std::span<Membership* const> memberships, Duration passed) {
     const Instant now = lane_.now;
     std::uint32_t holding = 0;
@@ -110,8 +114,10 @@ double Relief::look_at_copies(std::span<Membership* const> memberships, Duration
         Node& node = nodes_[each->replica.node()];
         if (primary == nullptr && copy.leads_since != Instant::max() && copy.starves.lasts(now))
             node.rests_until = now + rest_of_a_node;
-        if (primary != nullptr && now < std::exchange(copy.handed_over_at, Instant::min()) + failure_shows_in)
+        if (primary != nullptr && now < std::exchange(copy.handed_over_at, Instant::min()) + failure_shows_in) {
             ++moves_.came_back;
+            copy.stays_until = now + each->backoff() * failure_shows_in;
+        }
         copy.leads_since = primary != nullptr ? std::min(copy.leads_since, now) : Instant::max();
         if (primary == nullptr) copy.forgone_gain = 0;
         const Duration lag = each->replica.is_replaying() ? Duration{} : each->node_lag();
@@ -174,6 +180,7 @@ std::optional<Hindrance> Relief::hindrance_to(const Membership& membership, cons
     const bool may_be_the_cause = own.delay() >= Room::long_delay && !own.loses_cores();
     const int backoff = membership.backoff();
     if (copy.leads_since > lane_.now - backoff * (may_be_the_cause ? backoff * 2s : 200ms)) return Hindrance::just_came;
+    if (lane_.now < copy.stays_until) return Hindrance::just_came;
     const bool is_most_of_it = 2 * own.share.strain(-copy.load()) < own.share.strain();
     if (is_most_of_it && own.is_full() && !own.loses_cores()) return Hindrance::own_work;
     return std::nullopt;
@@ -186,6 +193,8 @@ std::optional<Relief::Move> Relief::move_for_strain(Membership& membership, Dura
     const std::optional<Move> move = hindrance ? std::nullopt : best_move(membership, [&](const Follower& follower) {
         if (lane_.rooms.of(follower.box) == nullptr)
             return own.is_late() && lane_.now - follower.steady_since >= membership.backoff() * lane_.tuning.settle;
+        // Its node may be so far behind that it would hand the shard straight back.
+        if (follower.lacks_room && !own.loses_cores()) return false;
         // One that is later than the others cannot have said so yet.
         return !lane_.peers.is_late(follower.box, lane_.now, Room::long_delay + 2 * own.delay());
     });
@@ -193,7 +202,9 @@ std::optional<Relief::Move> Relief::move_for_strain(Membership& membership, Dura
     const double least = own.share.is_slowed ? least_gain : least_gain_if_sound;
     copy.forgone_gain = std::clamp(copy.forgone_gain + (gain - least) * seconds(passed), 0.0, cost_of_a_move);
     if (!hindrance && !move) {
-        const auto is_ready = [](const Follower& follower) { return follower.readiness == peer::Readiness::ready; };
+        const auto is_ready = [&](const Follower& follower) {
+            return follower.readiness == peer::Readiness::ready && (!follower.lacks_room || own.loses_cores());
+        };
         const bool has_one = std::ranges::any_of(membership.primary->replicator().followers(), is_ready);
         hindrance = has_one ? Hindrance::backups_out_of_touch : Hindrance::no_ready_backup;
     }
@@ -208,7 +219,7 @@ std::optional<Relief::Move> Relief::move_for_a_node(Membership& membership) {
     const Duration settle = membership.backoff() * lane_.tuning.settle;
     const Copy& copy = copies_[membership.replica.shard()];
     if (copy.starves.length(lane_.now) < settle || copy.leads_since > lane_.now - membership.backoff() * 2 * settle ||
-        !membership.leads_steadily() || overworked_lane_.lasts(lane_.now))
+        lane_.now < copy.stays_until || !membership.leads_steadily() || overworked_lane_.lasts(lane_.now))
         return std::nullopt;
     std::optional<Move> move = best_move(membership, [&](const Follower& follower) {
         return !is_slower(follower.box) && lane_.now - follower.steady_since >= settle;
@@ -257,7 +268,7 @@ void Relief::sweep(std::span<Membership* const> memberships) {
     const Room& own = lane_.rooms.own();
     late_lane_.note(own.is_late(), lane_.now);
     if (own.lane.awake_percent() >= busy_percent) busy_until_ = lane_.now + busy_remembered;
-    capacity_.look(own, look_at_copies(memberships, passed), look_at_partners(lane_), passed);
+    capacity_.look(own, look_at_copies(memberships, passed), look_at_partners(), passed);
     publish_share(memberships);
     for (auto move = next_move(memberships, passed); move && lane_.now >= move_at_; move = next_move(memberships, {})) {
         make(*move);

@@ -2,7 +2,7 @@
 //
 // There is one rule: a shard goes to a backup whose lane would have clearly less strain with it than this one has, as
 // soon as that gain has lasted long enough to pay for the move. It only compares, so however badly off the backups are,
-// a lane that is worse off is relieved. Apart from that, a shard leaves a single node that is late.
+// a robbed lane that is worse off is relieved. Apart from that, a shard leaves a single node that is late.
 #pragma once
 
 #include <boost/container/flat_map.hpp>
@@ -43,6 +43,7 @@ private:
         double bytes_per_second = 0;
         Instant leads_since = Instant::max();
         Instant handed_over_at = Instant::min();
+        Instant stays_until = Instant::min();  // Since it has come straight back.
         double forgone_gain = 0;  // By staying here: the gain of a move, times the seconds for which it has lasted.
         Spell starves;            // Work waits for its node.
 
@@ -57,6 +58,10 @@ private:
         double load = 0;
         Instant show_at = Instant::min();
     };
+    struct Lateness {
+        Duration delay{};
+        Instant until;
+    };
     struct Move {
         Membership* membership = nullptr;
         BoxId to = 0;
@@ -64,6 +69,7 @@ private:
         bool is_for_a_node = false;
     };
 
+    Capacity::Partners look_at_partners();
     // Returns the work that they have done meanwhile.
     double look_at_copies(std::span<Membership* const> memberships, Duration passed);
     void publish_share(std::span<Membership* const> memberships);
@@ -81,6 +87,7 @@ private:
     boost::container::flat_map<ShardId, Copy> copies_;
     boost::container::flat_map<NodeId, Node> nodes_;
     boost::container::flat_map<BoxId, Gifts> gifts_;
+    boost::container::flat_map<BoxId, Lateness> lateness_;  // The worst of late.
     Capacity capacity_;
     Spell late_lane_;
     Spell overworked_lane_;
