@@ -35,7 +35,14 @@ test("a box may be switched off only once nothing needs it", () => {
 });
 
 test("a short box says what it lacks and what it has handed over", () => {
-    const calm = { cores: 8, idle_cores: 1, capacity_percent: 30, slowed: false, spare_percent: 6, core_wait_percent: 0 };
+    const calm = {
+        cores: 8,
+        idle_cores: 1,
+        capacity_percent: 30,
+        slowed: false,
+        spare_percent: 6,
+        core_wait_percent: 0,
+    };
     const room = { ...calm, short_of: "cores", stolen_cores: 3.5, lane_delay_ms: 0, link_delay_ms: 120 } as const;
     const relieved_of = { cores: 5, links: 1, node: 0, balance: 0 };
     assert.equal(
