@@ -29,7 +29,7 @@ The protocol has one line, `Waits`, and everything about time is the primary's o
 | | **In the Tick's agenda** | Chosen. A plan is one round old, so a newcomer can miss a round |
 | What becomes of a slow input? | `Busy` | Reasoned. Who runs is then a lottery among repeats |
 | | All are kept, and answered when they run | Reasoned. The mail must name the gateway, and unanswered inputs hold its credit |
-| | **One is kept, and answered `Withheld`** | Chosen. A resumed process already had that state, so no gateway, bundle or library changes |
+| | **One is kept, and answered `Withheld`** | Chosen at first, since no gateway had to change. [Several now wait](#inputs-that-wait) |
 | What becomes of a slow timer? | It stays in the queue | Reasoned. It would stay ahead of every later timer of the shard |
 | | **It becomes mail** | Chosen. It is the state of a process that was resumed from a timer |
 | Who floods? | A count for each receiver | Built. `TheQuotaHoldsBackAProcessThatOnlyStartsTheProducers` failed, since that sender gives 1,500 receivers one message each |
@@ -48,9 +48,9 @@ The machine had a load of 40 to 80 on 32 cores, so rates from it are floors. Eac
 | The same means with 150,000 meters, in turn with 0.6.1 | 3,316 ms and 24 ms | 11 ms and 11 ms. On a more crowded machine, 74 ms and 68 ms |
 | The time that the collector then needs | 13.4 s | 7.5 s, and 30 s on the more crowded machine |
 | Bytes for each further client of an idle meter, on each copy, with 150,000 meters | 243, with a million | 59, where the target is 50 |
-| Lines | 693 in `runtime/protocol_10` | 634 in `scheduler`, `time_accounts`, `handler_time` and `planner`, of which about 60 plan timers and broadcasts for both |
+| Lines | 693 in `runtime/protocol_10` | 634 in `scheduler`, `time_accounts`, `handler_time` and `planner`, of which about 60 plan timers and broadcasts for both. With queued inputs there are 721 |
 
-The million took 99 s, with the collector's node on 0.4 cores, and an earlier run on a more crowded machine had not ended after 170 s. The waits of 9 s were not traced. Likely they are inputs to the collector's shard, which go behind its messages while a million of those are put into the mail. Nothing here has been run on a quiet machine.
+The million took 99 s, with the collector's node on 0.4 cores, and an earlier run on a more crowded machine had not ended after 170 s. The waits of 9 s are [traced below](#the-long-waits-beside-a-collector).
 
 `DrawnSlowHandlers` draws the kind of event, 1 to 250 processes, 2 to 400 ms and a take-over. A bystander may wait for twice the slowest handler and 250 ms.
 
@@ -79,19 +79,53 @@ The finds' `utility.cpp` no longer builds, since an ask now needs a word about l
 ## Deferred replies
 
 The primary remembers which gateway it last told to wait, outside the state, and sends the reply in the entry that makes it. The gateway asks only after 200 ms, and each question renews the route.
-So nothing new is logged, and a failover costs at most one interval. A route in the state was the alternative: it needs rules for splits, restores and dead gateways. The rate has not been measured.
+So nothing new is logged, and a failover costs at most one interval. A route in the state was the alternative: it needs rules for splits, restores and dead gateways.
+
+On a crowded machine, five boxes took 152,000 and 217,000 such calls a second, in 8 to 12 cores. That is 18,000 for each core-second, against 77,000 for inputs that reply at once. At a load of 135 on 32 cores, a second run had a quarter of both.
+800,000 a second would so need over 40 cores, and were not reached. In the second run's profile a third of the nodes' time went to `malloc`: a meter that defers gets `Ties`, a claim and a producer's node, and a quiet one rests while it waits, and wakes again for the reply.
+
+## Inputs that wait
+
+At first a process had at most one input in its mail. Its gateway polled for the answer every 20 ms, and resent part of its series each time, only to be told `Busy` and `Gap`.
+
+| Question | Options | Verdict |
+|---|---|---|
+| What is a waiting input told? | Nothing, until it has run | Reasoned. It holds its gateway's credit, and after a second the gateway resends everything to that shard |
+| | **`Queued`, and later its true answer, unasked** | Chosen. Where to send that lies with the mail, and goes with it |
+| How many may wait? | A number | Reasoned. A thousand inputs of 0.4 s would all outlast their clients' patience, with unknown outcomes |
+| | **250 ms of them in a shard, by the accounts** | Chosen |
+| May one wait ahead of messages? | Yes, in a second queue | Not built. Watches, notes and broadcasts all have rules for an input that overtakes, which assume that it runs at once |
+
+With 8,000 inputs a second of 18 µs, and twelve spells of slow ones, the longest wait of the last spell was 6.3 s before and 1.4 s after. Each is one run on a crowded machine.
+
+**Pushed answers broke the bound on bystanders,** in 2 of 576 drawn cases, by 60 ms. A round cleared the debt, so the next two slow inputs ran in place, and now they came at once. So while a round has left work, a slow process's events go to its mail.
+The first form of that rule caught every event that looked slow. It starved inputs that would overtake mail, and 6 of 600 fickle seeds waited over 5 s. It also delayed a quick input that shared a slow handler. With both exempt, none of 744 drawn cases failed.
+
+## The long waits beside a collector
+
+The collector's node was profiled in two runs, one before and one after. It had a third of a core in the first, and a sixth in the second.
+
+| Where its time went | Before | Change | After |
+|---|---|---|---|
+| While the million messages arrived, for 5.5 s: the collector's own handler | 39% | The shard rests longer while a flood arrives | 26% |
+| Counting the senders in a hash table | 14%, and its fresh pages | A count-min sketch of 256 KiB | 11%, of half the time |
+| Afterwards: sorting that table for each snapshot | 13% | The sketch needs no sorting | None |
+| Fresh pages for snapshots of the whole mail | 23% | Mail counts towards the interval between snapshots | **38%** |
+| The longest wait of other meters | 4.3 s | | 3.8 s |
+
+So the long waits are those of messages that queue in the channels behind the flood, until the node has put it all into the mail. That takes about 0.7 core-seconds for a million, which is the floor of this design.
+The second run ended at 150 s with 589,000 messages collected, at a load of 85 on 32 cores. Nothing here has been run on a quiet machine.
 
 ## What is left
 
 | Step | Plan |
 |---|---|
-| The 9 s beside the collector | Trace them. Each kept message passes `reconsider`, and each snapshot holds the whole mail: that run wrote 6.5 GB |
-| Push the answer of an input that has waited | Its gateway polls every 20 ms, and resends part of its series each time. A route as for deferred replies would end that |
-| More than one input in a mailbox | A slow process gets about 50 ms of inputs for each round trip of its gateway, so far zones starve it. About one fickle seed in 1,000 waits over 5 s for that reason, always with one shard and slow syncs. `Withheld` must then look for that very input in the mail, and the primary must bound the number by their cost |
-| The waiters of `all/broadcast_mail` | With that, an input could queue behind a broadcast, and only timers would need them |
+| Each snapshot holds the whole mail | The spill's pages never change, so they could be records of their own, as a backlog's blocks are |
+| Inputs to a slow process that has a backlog of messages | They still run only in place, for about 50 ms in each round trip of their gateway. 3 of 1,000 fickle seeds wait 6 to 7.4 s, likely for that reason. The one that was traced had one shard, syncs of 30 ms, and a log that repeats had filled |
+| The doubled bound when a primary dies as slow handlers begin | Its successor would have to keep all unknown messages as mail, which would slow every take-over in a storm |
+| The waiters of `all/broadcast_mail` | An input could now queue behind a broadcast, and only timers would need them |
 | `Respite` | A loop's handler could be charged in the accounts when its Park is replayed. Rounds would then ration loops, and the last replicated limit would go |
 | Pending broadcasts in a cut | A backup still waits for a slow one whose copies exceed 256 MiB, and one that arrives while a backup's cut is open is finished whatever it costs |
 | A process that is pressed by its own mail | It takes no inputs and timers, though it floods nobody |
-| A further client of a meter | Such a meter now rests. While it is awake each producer still takes a map's node of 240 bytes. Keep numberings in a sorted vector, and the rest of `Producers::Other` behind a pointer |
-| A process that has ended | Its record stays for its producer's number. Move those to a table of the shard, by the name's hash, with about 30 bytes each. Erasure, listing, splits and restores need the name, so that is the work |
-| Idempotency keys | A split copies all keys to both halves, since a key knows only the hash of its process, so weighing keys for splits gains little. Give each key its point first. 50,000 a second are 4 billion a day, which only sorted files with filters can hold. The status should have an alert for a full table |
+
+[Idempotency keys](idempotency-keys.md) and [ended processes and pools of clients](ended-processes.md) have files of their own.
