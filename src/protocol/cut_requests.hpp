@@ -67,9 +67,8 @@ struct OpenCut {
     std::uint32_t splits = 0;  // How many the gateway knows of.
 };
 
-// From `since::queries` on, as OpenCut. What is read is the shard's part of the answer (query/part.hpp), all in unit
-// zero. ReadCut is answered by Unfinished until that is ready, and by NotFound if the primary has changed since the
-// cut.
+// From `since::queries` on, as OpenCut. What is read is the shard's part of the answer (query/part.hpp). ReadCut is
+// answered by Unfinished until that is ready, and by NotFound if the primary has changed since an earlier page.
 struct OpenQuery {
     CutId cut{};
     ByteView plan;

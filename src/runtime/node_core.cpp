@@ -152,6 +152,9 @@ private:
             if (is_to_lead) return Rank::leading;
             return is_replaying || loading ? Rank::background : Rank::following;
         }
+        [[nodiscard]] bool has_query_work() const {
+            return copy && copy->is_leading() && !copy->is_stopped() && runtime::Cuts::has_query_work(copy->state());
+        }
         void foresee(const to_node::Execute& execute) { is_replaying = execute.is_replay; }
         void foresee(const to_node::Lead& /*lead*/) { is_to_lead = true; }
         void foresee(const to_node::Follow& /*follow*/) { is_to_lead = false; }
@@ -281,8 +284,7 @@ private:
         if (slot.is_snapshot_postponed) begin_snapshot(slot, out);
         if (slot.snapshotter->is_waiting() && slot.snapshotter->try_to_begin_again()) report_waiting(slot, out);
         slot.snapshotter->after_entry();
-        if (runtime::Cuts::has_query_work(slot.copy->state()) && !std::exchange(slot.is_querying, true))
-            querying_.push_back(slot.copy->state().id);
+        if (slot.has_query_work() && !std::exchange(slot.is_querying, true)) querying_.push_back(slot.copy->state().id);
         if (records().memory().resident() > records().budget()) press_next_shard(slot.copy->state().now);
         const Duration work = now() - entry_began_;
         slot.share_left -= work / time_per_step;
@@ -302,9 +304,7 @@ private:
         if (slot.copy) slot.copy->expect(order.park);
     }
     static void obey(Slot& slot, const to_node::Follow& /*follow*/, Buffer& /*out*/) {
-        if (!slot.copy) return;
-        slot.copy->follow();
-        runtime::Cuts::give_up_queries(slot.copy->state());
+        if (slot.copy) slot.copy->follow();
     }
     void obey(Slot& slot, const to_node::TakeSnapshot& take, Buffer& out) {
         if (!slot.snapshotter) return reports_.put(out, from_node::BinReturned{take.bin});
@@ -375,7 +375,7 @@ private:
         const ShardId shard = querying_.front();
         querying_.pop_front();
         Slot& slot = slots_[shard];
-        slot.is_querying = slot.copy && !slot.copy->is_stopped() && runtime::Cuts::has_query_work(slot.copy->state());
+        slot.is_querying = slot.has_query_work();
         if (!slot.is_querying) return;
         on_task_(work::Task::saving);
         runtime::Cuts::work_on_queries(slot.copy->state());

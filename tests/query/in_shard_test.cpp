@@ -174,14 +174,17 @@ TEST_F(InShard, AParentThatSplitsKeepsItsWholePart) {
     EXPECT_EQ(finish(cut), expected);
 }
 
-TEST_F(InShard, ACopyThatDidNotLeadAtTheCutDoesNoWorkAndSaysSo) {
+TEST_F(InShard, ABackupThatComesToLeadFinishesThePartButNotAnothersPages) {
     start();
-    add_sites(10);
+    add_sites(1000);
+    const std::string expected = finish(begin(totals));
     leads = false;
     const CutId cut = begin(totals);
-    EXPECT_FALSE(Cuts::has_query_work(*shard));
+    change_some(1000);
     leads = true;
-    EXPECT_EQ(finish(cut), "lost");
+    Cuts::work_on_queries(*shard);
+    EXPECT_TRUE(std::holds_alternative<answer::NotFound>(ask(request::ReadCut{cut, {.unit = 1, .offset = 1}})));
+    EXPECT_EQ(finish(cut), expected);
 }
 
 TEST_F(InShard, InputsThatWaitAtAParkedProcessAreCountedWhateverTheFilter) {

@@ -137,6 +137,17 @@ TEST(Language, AStarGivesTheNameAndEveryFieldAsAnExportDoes) {
     EXPECT_EQ(sites.ask("select * from site"), R"({"_name":"site/0",)" + fields.substr(0, fields.size() - 2) + '\n');
 }
 
+TEST(Language, AMapsKeyIsTakenAsItWasWritten) {
+    const std::string long_key(63, 'k');
+    const Sites sites{
+        {{.tags = {{"Zone", 1}, {"zone", 2}, {long_key, 3}, {long_key + "x", 4}, {"a\"#0", 5}, {"select", 6}}}}};
+    EXPECT_EQ(sites.ask(fmt::format(R"(select tags.Zone a, tags./**/zone b, tags.ZONE c, tags."{0}x" d, tags.{0}y e, )"
+                                    R"(tags."a""#0" f, tags.select g from site)",
+                                    long_key)),
+              R"({"a":1,"b":2,"c":null,"d":4,"e":null,"f":5,"g":6})"
+              "\n");
+}
+
 TEST(Language, ColumnsAreNamedAsTheyWereWritten) {
     const Sites sites{{{.watts = 5, .mode = estate::Mode::eco}}};
     EXPECT_EQ(

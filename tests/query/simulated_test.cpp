@@ -57,7 +57,7 @@ protected:
                 thread.post_soon(then);
             };
             gateway::attempt_query(thread.dispatcher(),
-                                   {.cut = CutId{++attempts_ << 40U}, .answer = answer, .aside = aside, .done = done});
+                                   {.cut = CutId{++attempts << 40U}, .answer = answer, .aside = aside, .done = done});
         };
         for (std::size_t place = 0; place < queries.size(); ++place) thread.post_soon([&, place] { attempt(place); });
         if (!cluster.run_until([&] { return left == 0; })) throw std::runtime_error("a query was not answered");
@@ -87,9 +87,9 @@ protected:
     const schema::Schema* schema = &estate_module()->schema();
     ModuleHash module = sim::Options::first_module;
     std::int64_t greetings = 0;
+    std::uint64_t attempts = 0;
 
 private:
-    std::uint64_t attempts_ = 0;
     query::SharedBytes held_ = std::make_shared<std::atomic<std::size_t>>();
 };
 
@@ -107,6 +107,18 @@ TEST_P(Simulated, TwelveAtOnceAreExactThroughDeaths) {
         settle();
     }
     EXPECT_GT(greetings, 1000);
+}
+
+// With an attempt for each change of a primary, a cluster whose primaries keep moving would answer no query.
+TEST_P(Simulated, OneAttemptOutlastsADeath) {
+    for (Duration delay{}; delay < 20ms; delay += 4ms) {
+        cluster.world().after(delay, [&, box = any_other_box()] { cluster.crash(box); });
+        const std::uint64_t before = attempts;
+        expect_exact();
+        EXPECT_EQ(attempts, before + 2);
+        cluster.run_for(100ms);
+        settle();
+    }
 }
 
 TEST_P(Simulated, EachIsExactThroughSplitsAndADeath) {

@@ -20,8 +20,8 @@ public:
     void on_cut(const TakenCut& cut) {
         if (!cut.problem.empty()) return end(query::Failure(cut.problem, query::Fault::passing));
         cut_ = cut.id;
-        offsets_.resize(unread_parts_ = cut.layout.size());
-        for (ShardId shard = 0; shard < offsets_.size(); ++shard) ask(shard);
+        cursors_.resize(unread_parts_ = cut.layout.size());
+        for (ShardId shard = 0; shard < cursors_.size(); ++shard) ask(shard);
     }
 
     void on_answer(std::uint64_t tag, const answer::Any& answer) override {
@@ -30,7 +30,7 @@ public:
         const auto* const page = std::get_if<answer::CutPage>(&answer);
         if (page == nullptr)
             return end(query::Failure(fmt::format("shard {} has moved", shard), query::Fault::passing));
-        offsets_[shard] += page->bytes.size();
+        cursors_[shard] = page->next.value_or(CutCursor{});
         aside([shard, bytes = std::string(page->bytes)](query::Answer& merged) { merged.add(shard, bytes); },
               [this, shard, has_more = page->next.has_value()] { has_more ? ask(shard) : on_whole_part(); });
     }
@@ -44,7 +44,7 @@ private:
         if (!attempt_.is_wanted()) end(query::Failure("its client has left"));
         if (has_ended_) return;
         const std::uint32_t page_bytes = std::max(bytes_under_way / unread_parts_, least_page_bytes);
-        calls_.call(shard, request::ReadCut{*cut_, {0, offsets_[shard]}, page_bytes}, shared_from_this(), shard);
+        calls_.call(shard, request::ReadCut{*cut_, cursors_[shard], page_bytes}, shared_from_this(), shard);
     }
 
     void on_whole_part() {
@@ -82,7 +82,7 @@ private:
     Calls& calls_;
     QueryAttempt attempt_;
     std::optional<CutId> cut_;
-    std::vector<std::uint64_t> offsets_;  // By shard.
+    std::vector<CutCursor> cursors_;  // By shard.
     std::uint32_t unread_parts_ = 0;
     bool has_ended_ = false;
 };

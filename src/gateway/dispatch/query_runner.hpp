@@ -1,5 +1,6 @@
-// One attempt at a query: takes a cut, fetches every shard's part and merges them. A part lives only on its shard's
-// primary, so a death or a move spoils the attempt, and whoever asked begins another. Does no I/O.
+// One attempt at a query: takes a cut, fetches every shard's part and merges them. It outlasts a change of primary,
+// unless that comes between two pages of a part or the new one was loaded after the cut. Whoever asked then begins
+// another. Does no I/O.
 #pragma once
 
 #include "base/wanted.hpp"

@@ -1,8 +1,8 @@
 // POST /v1/query. The answer is whole before its first byte is sent, so an attempt that a death, a move or a deploy has
 // spoilt is made again, and its client only waits longer.
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
-#include "base/rare.hpp"
 #include "gateway/dispatch/fan_out.hpp"
 #include "gateway/dispatch/query_runner.hpp"
 #include "gateway/http/json_fields.hpp"
@@ -114,7 +114,7 @@ private:
     void try_again(const std::string& why) {
         if (!is_open() || services_.now() >= give_up_at_ || !services_.is_serving())
             return give_up(fmt::format("the query was not answered: {}", why), Status::service_unavailable);
-        TANDEM_RARE("gateway: a query is attempted again");
+        spdlog::info("a query begins again: {}", why);
         connection().call_after(
             std::exchange(pause_, std::min(2 * pause_, longest_query_pause)),
             [self = shared_from_this()] { self->with_running_module(std::bind_front(&QuerySession::plan, self)); });

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string.hpp>
 #include <map>
 #include <span>
+#include <utility>
 
 #include "query/failure.hpp"
 #include "query/sql/pg_tree.hpp"
@@ -106,7 +107,7 @@ Expression constant_of(const PgQuery__AConst& constant) {
 }
 
 Expression field_of(const PgQuery__ColumnRef& column) {
-    Expression field{Kind::field};
+    Expression field{.kind = Kind::field, .location = static_cast<std::size_t>(column.location)};
     for (const Node* const step : Nodes(column.fields, column.n_fields)) {
         if (step->node_case == PG_QUERY__NODE__NODE_STRING) {
             field.path.emplace_back(step->string->sval);
@@ -238,6 +239,24 @@ Ordering ordering_of(const PgQuery__SortBy& by) {
     return ordering;
 }
 
+void restore_names(const PgTree& tree, Expression& expression) {
+    for (std::optional<std::size_t> location = expression.location; std::string & step : expression.path)
+        step = tree.as_written(step, std::exchange(location, std::nullopt));
+    for (Expression& operand : expression.operands) restore_names(tree, operand);
+}
+
+void restore_names(const PgTree& tree, Select& select) {
+    select.table = tree.as_written(select.table);
+    select.table_alias = tree.as_written(select.table_alias);
+    for (auto& [expression, alias] : select.outputs) {
+        restore_names(tree, expression);
+        alias = tree.as_written(alias);
+    }
+    if (select.where) restore_names(tree, *select.where);
+    for (Expression& key : select.group_by) restore_names(tree, key);
+    for (Ordering& ordering : select.order_by) restore_names(tree, ordering.expression);
+}
+
 std::string spell_operand(const Expression& operand) {
     return operand.kind == Kind::operation ? '(' + spell(operand) + ')' : spell(operand);
 }
@@ -258,9 +277,9 @@ std::string spell_operation(const Expression& operation) {
 
 Select parse(std::string_view text) {
     const PgTree tree = parse_with_postgres(text);
-    if (tree->n_stmts == 0) throw Failure("the query is empty");
-    if (tree->n_stmts > 1) throw Failure("give one query at a time");
-    const Node& statement = *tree->stmts[0]->stmt;
+    if (tree.result->n_stmts == 0) throw Failure("the query is empty");
+    if (tree.result->n_stmts > 1) throw Failure("give one query at a time");
+    const Node& statement = *tree.result->stmts[0]->stmt;
     if (statement.node_case != PG_QUERY__NODE__NODE_SELECT_STMT) {
         const std::string kind = boost::replace_all_copy(boost::erase_last_copy(kind_of(statement), "_stmt"), "_", " ");
         throw Failure(fmt::format("{} is not supported: a query is a select, and changes nothing", kind));
@@ -277,6 +296,7 @@ Select parse(std::string_view text) {
     for (const Node* const by : Nodes(select.sort_clause, select.n_sort_clause))
         parsed.order_by.push_back(ordering_of(*by->sort_by));
     if (select.limit_count != nullptr) parsed.limit = expression_of(*select.limit_count);
+    restore_names(tree, parsed);
     return parsed;
 }
 

@@ -61,7 +61,7 @@ void Cuts::take(Turn& turn, CutId id) {
     const auto cut = std::ranges::find(cuts_, id, &Cut::id);
     if (cut == cuts_.end() || cut->phase != Phase::open) return;
     cut->phase = Phase::taken;
-    if (const std::string plan = std::exchange(cut->plan, {}); !plan.empty() && turn.outputs != nullptr) {
+    if (const std::string plan = std::exchange(cut->plan, {}); !plan.empty()) {
         queries_->begin(id, plan, turn.workspace.query_bytes);
         return shard_.processes.watch_for_cut(this);
     }
@@ -99,13 +99,9 @@ void Cuts::work_on_queries(ShardState& shard) {
     shard.cuts->queries_->work();
 }
 
-void Cuts::give_up_queries(ShardState& shard) {
-    if (shard.has_cuts) shard.cuts->queries_ = std::make_unique<QueryWalk>(shard);
-}
-
 // The split would have to read all that a query has not, and must not wait for the disk.
 void Cuts::end_unsealed() {
-    if (shard_.processes.any_is_on_disk()) give_up_queries(shard_);
+    if (shard_.processes.any_is_on_disk()) queries_ = std::make_unique<QueryWalk>(shard_);
     for (Cut& cut : cuts_) {
         if (cut.phase < Phase::sealed) end(cut);
     }
@@ -230,16 +226,18 @@ void Cuts::serve(Turn& turn, Subscriber client, const request::ReadCut& read) {
     turn.answer(client, answer::CutPage{page.view(), next});
 }
 
+// Two copies add the processes in different orders, so a reader cannot go on in another's stream.
 void Cuts::serve_part(Turn& turn, Subscriber client, const request::ReadCut& read) const {
     const QueryRun* const run = queries_->find(read.cut);
-    if (run == nullptr || read.from.offset > run->stream().size()) return turn.answer(client, answer::NotFound{});
+    const auto [checksum, offset] = read.from;
+    if (run == nullptr || offset > run->stream().size() || (offset != 0 && checksum != run->checksum()))
+        return turn.answer(client, answer::NotFound{});
     if (!run->is_over()) return turn.answer(client, answer::Unfinished{});
     if (turn.outputs != nullptr && turn.outputs->size() > limits::answer_bytes)
         return turn.answer(client, answer::Busy{});
-    answer::CutPage page{
-        run->stream().substr(read.from.offset, std::clamp<std::size_t>(read.page_bytes, 1, largest_page))};
-    if (const std::uint64_t end = read.from.offset + page.bytes.size(); end < run->stream().size())
-        page.next = {0, end};
+    answer::CutPage page{run->stream().substr(offset, std::clamp<std::size_t>(read.page_bytes, 1, largest_page))};
+    if (const std::uint64_t end = offset + page.bytes.size(); end < run->stream().size())
+        page.next = {run->checksum(), end};
     turn.answer(client, page);
 }
 

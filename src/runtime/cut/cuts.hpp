@@ -45,10 +45,9 @@ public:
     // Those that are taken and not sealed. The primary holds its answers meanwhile (replication/log/cut_wait.hpp).
     [[nodiscard]] static std::vector<CutId> unsealed(const ShardState& shard);
 
-    // Queries run between entries, a piece at a time, and only on the copy that leads.
+    // Only the copy that leads walks for its queries: between entries, and a piece at a time.
     [[nodiscard]] static bool has_query_work(const ShardState& shard);
     static void work_on_queries(ShardState& shard);
-    static void give_up_queries(ShardState& shard);
 
     // For a split. A sealed cut outlasts one, since it saves each process before that leaves.
     void end_unsealed();

@@ -114,6 +114,7 @@ void QueryRun::refuse_earlier_state(const Visited& visited, std::string_view why
 void QueryRun::finish() {
     part_->write(stream_);
     part_.reset();
+    checksum_ = hash64(stream_.view());
     allowance_.hold(stream_.size());
 }
 
@@ -122,6 +123,7 @@ void QueryRun::fail(const Failure& failure) {
     allowance_.hold(0);
     stream_ = Buffer();
     write_failed_part(failure, stream_);
+    checksum_ = hash64(stream_.view());
 }
 
 }  // namespace tandem::runtime

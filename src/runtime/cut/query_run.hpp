@@ -1,5 +1,6 @@
-// One query on one shard, from its cut until its part has been fetched. Only the copy that leads has it, and it keeps
-// no earlier state: a process is added to the part when the walk reaches it, or else just before it changes.
+// One query on one copy of a shard, from its cut until it is dropped. It keeps no earlier state: a process is added to
+// the part when the walk reaches it, or else just before it changes. A backup does not walk, so it pays only for what
+// changes, and it can finish the part if it comes to lead.
 #pragma once
 
 #include "query/fields.hpp"
@@ -26,6 +27,7 @@ public:
     // The part's stream is then whole. It may say that the query has failed.
     [[nodiscard]] bool is_over() const { return !part_; }
     [[nodiscard]] ByteView stream() const { return stream_.view(); }
+    [[nodiscard]] std::uint64_t checksum() const { return checksum_; }
 
     // The rest are for one that is not over. Those that throw, throw std::runtime_error for `fail`.
     [[nodiscard]] std::optional<std::size_t> first_unread(std::size_t from) const { return unread_.first_from(from); }
@@ -62,6 +64,7 @@ private:
     query::Allowance allowance_;
     std::size_t counted_bytes_ = 0;
     Buffer stream_;
+    std::uint64_t checksum_ = 0;
 };
 
 }  // namespace tandem::runtime
