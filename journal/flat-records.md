@@ -134,6 +134,28 @@ A grid of 1,500 states of 256 KiB on five boxes took its nodes 0.26 to 0.28 core
 It is the price of objects: even the experiment's 351 bytes were more than resting took. A node that is short of memory packs quiet processes as before, and `memory_bytes` chooses that.
 Saving a meter takes about 600 ns, where copying its resting record took 350. Loading one takes 1,200 to 1,350 ns, down from 1,500 to 1,700, so a copy of 213,000 takes 0.27 core-seconds before its replay.
 
+### Where the bytes are
+
+With the benchmark's meters of 130 bytes, 0.6.1's nodes took about 400 bytes for a copy after three storms. Today's take 483 after the fill, and 535 to 540 after the storms.
+
+| Part of a copy | Bytes |
+|---|---|
+| The record with its name; the object; its vector | 192; 128; 112 |
+| The index, the name again, the home and the rank | About 53 |
+| A third timer's annex, for the tenth of the meters that a storm of timers strikes | 19 |
+| Buffers that storms have grown, lists of recent changes, and feeders' records | About 35 |
+
+The hosts of `10-million` took another 2.0 GiB, or 200 bytes for a meter. To be level with 0.6.1, a copy would have to take about 410.
+Putting the object into the record's block and packing pointers would save 32 to 48, by reasoning, which is not enough. Letting backups rest their quiet meters would be, but a backup that takes over in a storm would then wake every one. Neither was built.
+
+### Meters of 2 KiB on a survivor
+
+They run in their record, at 2,444 bytes for a copy and no more time than small ones. On 24 machines that is 11.7 GiB a box, and 17.5 after a site's loss, which is over the default budget of 16.
+Six local boxes with 600,000 such meters lost a site. With a budget of 0.83 times their need, the survivors' nodes took 1.6 times the budget, and more than with none. Every quiet meter had been packed, which frees a tenth of it, and the holes were too small for runs.
+Now only as many rest as leave a quarter of the budget for runs, and a node trims its heap when an eighth of its objects have gone. In one run with a budget of 0.98 times the need, the nodes took 1.2 times it. The two runs are not alike, and 20 GiB on 24 machines is not shown.
+
+Loading a meter of 130 bytes took 0.5 to 1.6 µs, so a copy of 213,000 takes 0.1 to 0.35 core-seconds before its replay. One of 2 KiB took 4.7 µs, of which three quarters were the first touch of its memory.
+
 ## What is left
 
 | Step | Reasoned gain |
