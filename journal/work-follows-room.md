@@ -133,7 +133,7 @@ We replayed the stolen time of three real runs, which lost about a fifth of thei
 
 So the simulator shows fewer moves, and that heirs help, but no clear gain in the waits. The cost buys nothing there, where all machines are alike. Most of the calm moves that are left follow theft that really moved.
 
-On 24 quick machines that lost 10% of their time, the first form waited **0.65 s,** against 1.66 s for the commit that the day began with. With one box held to four cores it waited 1.15 s. Other changes came with it, so that gain is not all this design's.
+On 24 quick machines that lost 10% of their time, the first form waited **0.65 s,** against 1.66 s for b03520c9, which has the second design. With one box held to four cores it waited 1.15 s. Other changes came with it, so that gain is not all this design's.
 There were 53 and 33 hand-overs in the calm 23 s. Those runs showed three faults, whose cures are in the last column.
 
 | Seen | Now |
