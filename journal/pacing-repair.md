@@ -34,7 +34,7 @@ These are single runs on 24 machines, and each has other changes too, among them
 **Wrong guess:** that those were slow because they gave way. One had loaded nothing after 18 s, and was still reading its disk. The reader slept before each of a shard's thousands of entries, which probably took milliseconds each there. It now rests once for each megabyte.
 
 **Two more causes were found later.** A pressed lane waited 5 s before each spare, and now waits only before the first. And the least rate rose only while the lane was pressed, and fell again in each gap, though the rate itself stayed at its floor.
-With the first cure alone, sound boxes were done in 10 to 14 s on quick machines. Those that lost 44 to 53% of their time took 32 to 52 s, and replayed for 13 to 24 core-seconds in place of 5, since their logs grew meanwhile. The second cure has only a unit test.
+With the first cure alone, sound boxes were done in 10 to 14 s on quick machines. Those that lost 44 to 53% of their time took 32 to 52 s, and replayed for 13 to 24 core-seconds in place of 5, since their logs grew meanwhile. With both, one run on other machines had half, 90% and all of the survivors done by 12, 24 and 24 s. Its boxes lost less time, so that does not show what the second cure gained.
 
 ## A copy that would replace a slow member
 

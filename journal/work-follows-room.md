@@ -145,6 +145,8 @@ There were 53 and 33 hand-overs in the calm 23 s. Those runs showed three faults
 **Wrong guess:** that no veto at all was needed. After all five boxes of a simulated cluster had lost 80% of their cores, one led nothing, and so looked best, while its nodes were still a second behind. It was handed shards and handed them straight back, over 100 moves in 7 s.
 So only a robbed lane now hands over to a backup whose node is late, a shard that has come back stays for 1.5 s or more, and a partner's lateness is remembered for 2 s. That story now has 8 to 46 moves. The table is from before this.
 
+With all of that, one run on other machines waited **0.79 s,** with the load kept on for 40 s. It had 59 hand-overs and no load in its calm 48 s, and 15 hand-overs after the storm. The slowest reading awaited a slow machine with 8 primaries, where the mean is 12.
+
 ### Commits that need a robbed box
 
 A link's pace allows what the link delivers in about 35 ms. If the other kernel acknowledges after 150 ms, that looks like a queue, and each shard gets 64 KB in a round trip. A storm needs about six times that.
