@@ -46,6 +46,23 @@ The simulator's cards are harsher, since everything waits in one queue with no b
 **Primaries moved although every box's links were full.** Each move repeats the open inputs, and the box that ends up with most shards sets the pace. Such moves have since been stopped, and the table was not made again. A smaller least window was our guess, and did not help.
 In two seeds, letting all followers share a full link, where two go first, was no better either.
 
+## Repeats that timeouts cause
+
+The window begins at 64 KiB for each gateway and shard, so a burst still puts about a second into the queues at once. Every shard's timeout of one second then passed, about 90 in all, and each sent all of its open inputs again. The burst cost 236 MB where 96 suffice.
+A gateway now waits twice as long as its slowest recent answer to a first attempt, and 3 s at most.
+
+The floor for `Rebound` is set by its fullest card, which has 4.3 MB a second to spare and must carry 22 MB of a burst of 2 s. That is 5.1 s, and the test needs about two more to see a whole second of usual waits.
+**So the target, the burst's own time and a second, is below the floor** while all five members get every entry. These are seconds from the burst's start to the end of the first usual second, in six seeds:
+
+| | With moves for room | With those moves switched off |
+|---|---|---|
+| A fixed timeout | 10, 13, 14, 15, 15, 16 | 10, 11, 12, 12, 13, 16 |
+| **Twice the slowest answer** | 8, 11, 11, 11, 12, 15 | 7, 9, 9, 9, 10, 13 |
+| Three times | 8, 10, 11, 12, 12, 13 | 7, 8, 8, 9, 10, 12 |
+| No timeout at all | | 7, 7, 8, 9, 9, 10 |
+
+**What is left is mostly moves:** 24 to 67 hand-overs in those seconds, with boxes swinging between no primaries and eight. A box whose card is full of its own traffic counts as slowed. Remembering for 4 or 20 times as long that its partners were late too did not help.
+
 ## Left open
 
 - Large answers and messages are not paced (`KnownBugNarrowLinks`).

@@ -14,7 +14,7 @@ All of them went by the map, which shows a death after 0.5 s, or after 1.4 s if 
 | A joiner chose dead boxes as sources, and gave each a second | 1 s for each, and again for later shards | It chooses among those that it hears. A source that is missed is given only as long as its chunks have taken so far |
 | Paced copies held the lane's four turns | As long as they did | Awaited copies have eight turns of their own |
 | Three joiners all began with the same shards, of which each needed one more copy | Up to three times the bytes before the last shard was safe | The shards are divided among the joiners, and each does its own first |
-| A pressed source put each snapshot off for 5 s, and a pressed joiner asked for one at a time | A returned box copied nothing for 4.5 s, not even 16 kB | The 5 s count from when the pressure began |
+| A pressed source put each snapshot off for 5 s, and a pressed joiner asked for one at a time | A returned box copied nothing for 4.5 s, not even 16 kB | The 5 s count from when the pressure began, and a snapshot of up to 512 KiB does not wait |
 
 ## Measured
 

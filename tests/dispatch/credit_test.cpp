@@ -114,6 +114,31 @@ TEST_F(CreditTest, InputsThatWaitAtThePrimaryAreNotSentAgainButLostOnesAre) {
     EXPECT_THAT(rig.sent(), SizeIs(1));
 }
 
+TEST(SlowAnswers, PutOffTheRepeatsToOtherShardsButNotForLong) {
+    Rig rig({}, 2);
+    Calls& calls = rig.dispatcher.calls();
+    const auto caller = std::make_shared<Outcomes>();
+    std::uint64_t seq = 0;
+    const auto send_to = [&](ShardId shard) {
+        std::string process = "meter/";
+        while (calls.shard_of(process) != shard) process += 'x';
+        EXPECT_TRUE(calls.send_input({process, producer_id(std::to_string(++seq)), 1, "x"}, caller, seq));
+        return rig.sent().back().id;
+    };
+    send_to(0);  // It is lost.
+    std::deque<RequestId> slow;
+    std::uint64_t resends_in_time = 0;
+    for (int step = 0; step < 28; ++step, rig.pass(100ms)) {
+        slow.push_back(send_to(1));
+        if (step < 9) continue;
+        rig.answer(slow.front(), answer::Saved{});
+        slow.pop_front();
+        if (step == 15) resends_in_time = calls.resends();
+    }
+    EXPECT_EQ(resends_in_time, 0);
+    EXPECT_EQ(calls.resends(), 1);
+}
+
 TEST_F(CreditTest, AGrantLapsesAndDoesNotBindTheNextPrimary) {
     grant(1);
     send(flood, 10);

@@ -99,17 +99,19 @@ TEST(KnownBugNarrowLinks, ABurstInTheLogHoldsUpNoOtherProcessForFiveSeconds) {
 
 // Each input causes some six messages, and the shard takes inputs for longer than its channel keeps up with those.
 TEST(KnownBugFullWindows, LetNoBacklogOfMessagesGrowBeyondFiveSeconds) {
-    Options options = with_boxes(5);
-    options.shards = 2;
-    options.sync_delay = 30ms;
-    options.network_delay = 8ms;
-    options.lane_tuning.window_bytes = 750;
-    options.lane_tuning.tail_that_slows = 1500;
-    options.lane_tuning.tail_that_stops = 3000;
-    Story story(options, {.cells = 60, .gap = 4ms, .steps = 4});
-    story.workload.start();
-    story.cluster.run_for(10s);
-    EXPECT_LT(story.finish(), 5s);
+    for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+        Options options = with_boxes(5, seed);
+        options.shards = 2;
+        options.sync_delay = 30ms;
+        options.network_delay = 8ms;
+        options.lane_tuning.window_bytes = 750;
+        options.lane_tuning.tail_that_slows = 1500;
+        options.lane_tuning.tail_that_stops = 3000;
+        Story story(options, {.cells = 60, .gap = 4ms, .steps = 4});
+        story.workload.start();
+        story.cluster.run_for(10s);
+        EXPECT_LT(story.finish(), 5s) << "seed " << seed;
+    }
 }
 
 constexpr Load twenty_megabytes{.cells = 100, .ballast = 200'000};

@@ -11,6 +11,7 @@
 #include "cluster/map/map.hpp"
 #include "gateway/dispatch/call.hpp"
 #include "gateway/dispatch/series_index.hpp"
+#include "gateway/dispatch/slowest_answer.hpp"
 #include "gateway/dispatch/token_rates.hpp"
 #include "gateway/dispatch/wait_histogram.hpp"
 #include "protocol/input_notes.hpp"
@@ -219,6 +220,7 @@ private:
     std::uint64_t resends_ = 0;
     std::pair<Instant, Instant> longest_wait_;
     WaitHistogram waits_;
+    SlowestAnswer slowest_answer_;
     TokenRates rates_;
     const Caller* prober_ = nullptr;
     bool has_turned_away_ = false;

@@ -16,6 +16,7 @@ constexpr Duration trim_interval = std::chrono::seconds(1);
 constexpr std::uint8_t most_doublings = 2;
 // While a shard is short of complete copies its acknowledgements are held on purpose.
 constexpr int repair_timeout_factor = 3;
+constexpr int slow_timeout_factor = 3;  // At most, while other answers are slow too.
 
 }  // namespace
 
@@ -186,6 +187,8 @@ void Calls::resend_if_overdue(ShardId shard) {
     if (map_ && map_->shards[shard].complete_count() < copies_per_shard) {
         timeout = std::max(timeout, limits_.first_timeout * repair_timeout_factor);
     }
+    timeout =
+        std::max(timeout, std::min(2 * slowest_answer_.of_late(now_), limits_.first_timeout * slow_timeout_factor));
     // A queue whose head is being answered is only slow, and sending it again would make it slower.
     if (now_ - queue.advanced_at < timeout) return;
     Slot slot = queue.oldest;

@@ -84,6 +84,7 @@ void Calls::return_credit(const Call& call) {
 void Calls::note_taken(const Call& call) {
     if (!call.is_input() || call.stage != Stage::sent) return;
     Queue& queue = shards_[call.shard];
+    if (!call.attempts.are_several()) slowest_answer_.note(now_ - call.sent, now_);
     queue.window.on_taken(queue.credit(call.kind).bytes_through(call.mark), call.sent, now_);
 }
 

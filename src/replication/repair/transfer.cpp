@@ -176,12 +176,15 @@ bool Uploads::is_urgent(const Upload& upload) const {
 
 void Uploads::request_snapshot_if_due(Upload& upload) {
     if (!upload.wants_snapshot || upload.is_ready() || !upload.fetch.snapshot_from) return;
-    // It waits for a storm to pass. If each waited afresh, lasting pressure would allow only a shard in every few
-    // seconds.
-    if (!is_urgent(upload) && !lane_.leeway.lets_begin(lane_.leeway.last_ample_at())) return;
+    Replica* const replica = lane_.find_replica(upload.fetch.shard);
+    if (replica == nullptr) return;
+    // A large one waits for a storm to pass. If each waited afresh, lasting pressure would allow only a shard in every
+    // few seconds.
+    const std::uint64_t bytes = replica->saved().base_bytes();
+    const bool is_small = bytes != 0 && bytes <= lane_.tuning.load_bytes;
+    if (!is_small && !is_urgent(upload) && !lane_.leeway.lets_begin(lane_.leeway.last_ample_at())) return;
     upload.wants_snapshot = false;
-    if (Replica* const replica = lane_.find_replica(upload.fetch.shard))
-        replica->request_snapshot(false, upload.fetch.snapshot_from->extends);
+    replica->request_snapshot(false, upload.fetch.snapshot_from->extends);
 }
 
 // The leeway changes only in sweeps, so the fetches of one upload stay in their order.
