@@ -8,9 +8,12 @@ namespace tandem {
 
 namespace {
 
+// A box that is down stays a member if there is none to take its place.
 bool is_whole(const Map& map) {
-    return std::ranges::all_of(map.owning_shards(),
-                               [](const ShardPlan& shard) { return shard.complete_count() >= copies_per_shard; });
+    const auto counts = [&](const Member& member) { return member.complete && map.boxes[member.box].serves(); };
+    return std::ranges::all_of(map.owning_shards(), [&](const ShardPlan& shard) {
+        return std::cmp_greater_equal(std::ranges::count_if(shard.members(), counts), copies_per_shard);
+    });
 }
 
 }  // namespace

@@ -242,6 +242,14 @@ TEST_F(StatusTest, TheTimelineShowsAFailoverAndHowLongItsRepairTook) {
     EXPECT_EQ(events[1].at("took_ms"), 2000);
 }
 
+TEST_F(StatusTest, TheTimelineShowsNoRepairWhileABoxThatIsDownCannotBeReplaced) {
+    see_map(WallTime(10s));
+    map->boxes[2].state = BoxState::down;
+    ++map->failovers;
+    see_map(WallTime(20s));
+    EXPECT_EQ(status().at("timeline").as_array().size(), 1);
+}
+
 TEST_F(StatusTest, AZoneWithMostOfTheSeatsCannotBeLost) {
     for (BoxId box = 5; box < 7; ++box) {
         map->boxes.push_back(map->boxes.front());

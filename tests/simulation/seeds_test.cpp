@@ -62,11 +62,13 @@ TEST(Simulator, ReachesEveryRarePathThatNoStoryDoes) {
     const auto strike_off = [&](const std::set<std::string>& names) {
         for (const std::string& name : names) left.erase(name);
     };
-    strike_off(names_marked("TANDEM_RARE(", "src/io"));  // The simulator stands in for that layer.
+    // The simulator stands in for these.
+    for (const char* folder : {"src/io", "src/gateway/http"}) strike_off(names_marked("TANDEM_RARE(", folder));
     strike_off(names_marked("ExpectRarePath rare_path(", "tests/simulation"));
     strike_off(names_marked("rare_paths_taken()[", "tests/simulation"));
     // Cells neither watch nor flood, and no simulated fault hands a node a snapshot or an entry that it cannot read.
     strike_off({"a watch on a process that has just ended", "pressure passed upstream", "a copy cannot go on"});
+    strike_off({"keys go to disk"});  // The workload numbers its inputs.
     for (std::uint64_t seed = 0; seed < 5 * fixed_seeds && !left.empty(); ++seed) {
         run_trial(seed);
         for (const auto& [name, count] : rare_paths_taken()) left.erase(name);
