@@ -16,12 +16,13 @@ Nothing in the design should tie the two together, since a primary runs its entr
 | **The doubt after a stall lapses in two beats** | Chosen. A successor tells the old primary at once, and that word is in the links when it wakes. A wrong guess costs a mend. A refusal still needs a commit |
 | A window that follows the usual wait, and not the quickest | Reasoned. On full links it would grow with the queue that it causes |
 | Credit returns on logging unless a link has lately had no room | Tried. Any burst after a stall fills a link for one turn, so it was mostly off |
-| **Credit returns on logging unless entries wait unsent for two sweeps** | Chosen. It needs no new frame, since a repair's held acknowledgements work so already |
+| The same unless entries wait unsent for two sweeps | Tried. Small entries are sent however full a link is. In a burst of 80 MB on real links of 300 Mbit/s, boxes sent 436 to 723 MB and a light client waited 2.1 to 3.5 s, against 415 to 450 MB and 0.9 to 2.4 s with no early credit |
+| **The same unless a late commit meets full links, which is remembered for 125 ms to 1 s** | Chosen. In that burst they sent 415 to 542 MB, and the client waited 0.7 to 1.5 s. All those are three runs, under a load average of 60 to 135. It needs no new frame, since a repair's held acknowledgements work so already |
 | An allowance that grows eightfold in a round while inputs wait | Tried, and taken out. It gained nothing beside the other two. Short entries seem to cost nothing on a coarse clock, so it overshot, and a storm on boxes that lack cores took 1.44 to 1.62 s in five seeds of six, where the bound is 1.4 |
 
 ## Measured
 
-This is `LateStorm` in the simulator, with one seed. One shard gets 40,000 inputs a second for 1.5 s through five gateways, which needs a tenth of its node. A stall stops every box. The figures are the longest wait, in ms.
+This is `LateStorm` in the simulator, with one seed. One shard gets 40,000 inputs a second for 1.5 s through five gateways, which needs a tenth of its node. A stall stops every box. The figures are the longest wait, in ms. They are of the earlier rule for full links, and the chosen one gave 413 and 931 in the two middle rows.
 
 | A commit takes; stalls | A few inputs, before; after | The storm, before | Doubt lapses | Early credit | Both |
 |---|---|---|---|---|---|

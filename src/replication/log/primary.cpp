@@ -339,7 +339,7 @@ void Primary::sweep() {
     replicator_->sweep();
     replica_.catch_up();  // A doubt about its lead may have lapsed.
     mark_ages();
-    slow_commits_.sweep(replica_.log().last(), replicator_->sent_for_a_commit(), replica_.log().committed());
+    slow_commits_.sweep(replica_.log(), *replicator_);
     lacks_disk_room_ = lane_.lacks_disk_room_for(replica_.shard());
     // Keeps an idle shard's clock and alarm from going back with the cluster's time.
     replica_.advance_clock_to(lane_.wall);

@@ -318,10 +318,11 @@ void Replicator::advance_commit() {
     if (has_fault_committed || replica_.latest_verdict() != verdict) probe_all();
 }
 
-LogIndex Replicator::sent_for_a_commit() const {
-    std::array<LogIndex, most_members> sent{replica_.log().last()};
-    std::ranges::transform(followers_, sent.begin() + 1, &Follower::sent);
-    return third_highest(sent);
+bool Replicator::waits_for_links(LogIndex entry) const {
+    const auto is_clear = [&](const Follower& follower) {
+        return follower.sent >= entry && lane_.look_at_link_to(follower.box).has_room();
+    };
+    return std::cmp_less(std::ranges::count_if(followers_, is_clear), copies_per_shard - 1);
 }
 
 // If no disk has the entry, they are all slow, and a copy would only add to their work.

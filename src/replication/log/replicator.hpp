@@ -64,8 +64,8 @@ public:
     [[nodiscard]] bool every_backup_is_behind() const { return every_backup_is_behind_; }
     // Commits have waited for long, and the shard has lost a member that could have hidden the late one.
     [[nodiscard]] bool wants_another_member() const;
-    // Later entries wait for room on the links.
-    [[nodiscard]] LogIndex sent_for_a_commit() const;
+    // Too few followers for its commit have been sent it over links that have room.
+    [[nodiscard]] bool waits_for_links(LogIndex entry) const;
 
     void ship();
     void ship_batches();
