@@ -170,8 +170,9 @@ bool sees_cluster(const Grant& grant) {
     return grant.prefix.empty() && grant.limits.consumer.empty();
 }
 
-std::uint64_t reach_of(const Token& token) {
-    return token.prefix.empty() ? 0 : hash64(token.prefix);
+std::uint64_t reach_of(const Grant& grant) {
+    if (grant.person) return hash64(grant.owner, hash64(person_mark));
+    return grant.prefix.empty() ? 0 : hash64(grant.prefix);
 }
 
 const TokenLimits* limits_of(const Map& map, const Token& token) {

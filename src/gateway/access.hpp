@@ -76,8 +76,8 @@ void require_message(const Grant& grant, std::string_view name);
 // Whether it may read all that the status shows.
 bool sees_cluster(const Grant& grant);
 
-// As in ProducerPosition.
-std::uint64_t reach_of(const Token& token);
+// As in ProducerPosition. A person has their own, since their prefixes may be several, and change with their groups.
+std::uint64_t reach_of(const Grant& grant);
 // Null if it has none.
 const TokenLimits* limits_of(const Map& map, const Token& token);
 const TokenShare* share_of(const Map& map, const Token& token);  // Likewise.

@@ -23,6 +23,8 @@ inline std::string mark_of_queue_owner(OwnerId owner) {
     return fmt::format("#{:08x}", static_cast<std::uint32_t>(owner));
 }
 inline constexpr std::size_t queue_owner_mark_size = 9;
+// Follows the mark in a person's queue, since no one prefix covers all that a person may send to.
+inline constexpr std::string_view only_own_inputs = "\x7F";
 
 // The message of a KeptRecord, whose number is the input's.
 struct QueuedRefusal {

@@ -302,7 +302,9 @@ protected:
 };
 
 TEST_F(SignedRights, OnEveryRoute) {
-    for (const Row& row : rows) {
+    for (Row row : rows) {
+        // Each person raises a position of their own. TearDown sees that the victim's has not moved.
+        if (row.route == "PUT /v1/producers/*/position") row.let_in = "spa";
         for (const char kind : people) check(row, kind);
     }
 }

@@ -46,6 +46,46 @@ TEST_F(SignOn, APersonOwnsTheirProducersWhateverTheirTokenOrName) {
     }
 }
 
+TEST_F(SignOn, APersonKeepsTheirPositionWhateverTheirPrefixes) {
+    const auto position_of = [&](const std::string& token) {
+        return insist({"GET", "/v1/producers/console/position", "", showing(token)}).json().at("position");
+    };
+    const std::string token = provider.token_of("ann+north+south");
+    ASSERT_TRUE(insist(cluster.raising("console", 0, 50, showing(token))).ok());
+    ASSERT_EQ(set_login({"ops=send", "south=send:tally/s", "north=send:tally/n"}).status, 0);
+    EXPECT_EQ(position_of(token), 50);
+    for (const char* later : {"ann+south", "ann+ops"})
+        EXPECT_EQ(position_of(provider.mint(later, {{"claims", {{"sub", "ann+north+south"}}}})), 50) << later;
+
+    const std::string other = provider.token_of("bob+north+south");
+    EXPECT_EQ(position_of(other), 0);
+    ASSERT_TRUE(insist(cluster.raising("console", 0, 70, showing(other))).ok());
+    EXPECT_EQ(position_of(token), 50);
+}
+
+TEST_F(SignOn, APersonsRefusalsAreKeptUnderAllTheirPrefixes) {
+    const std::string path = "/v1/producers/console/refusals";
+    const auto have_dropped = [&](const std::string& token, const std::string& process) {
+        Headers headers = showing(token);
+        headers.insert({{"Tandem-Producer", "console"}, {"Tandem-Seq", "1"}});
+        ASSERT_TRUE(insist({"POST", "/v1/processes/" + process + "/inputs/Throw", "{}", headers}).ok());
+        ASSERT_EQ(cluster.tandem({"resume", process, "--skip"}).status, 0);
+    };
+    const std::string token = provider.token_of("ann+north+south");
+    ASSERT_TRUE(insist({"PUT", path, "", showing(token)}).ok());
+    have_dropped(admin_token(), "tally/n-of-another");
+    have_dropped(token, "tally/n1");
+    have_dropped(token, "tally/s1");
+
+    const Headers later = showing(provider.mint("ann+south", {{"claims", {{"sub", "ann+north+south"}}}}));
+    const rest::Response kept = insist({"GET", path, "", later});
+    ASSERT_THAT(kept.body, testing::AllOf(HasSubstr("tally/n1"), HasSubstr("tally/s1"), Not(HasSubstr("another"))));
+    EXPECT_EQ(insist({"GET", path, "", showing(provider.token_of("bob+ops"))}).status, 404);
+    const std::string through = fmt::format(R"({{"through":"{}"}})", kept.json().at("through").as_string().c_str());
+    ASSERT_TRUE(insist({"POST", path + "/ack", through, later}).ok());
+    EXPECT_THAT(insist({"GET", path, "", later}).body, HasSubstr(R"("refusals":[])"));
+}
+
 TEST_F(SignOn, APersonHasEachOfTheirRolesAndNoMixture) {
     const std::string token = provider.token_of("ann+all+north+south");
     const auto status_of = [&](const char* method, const char* target) {

@@ -44,7 +44,7 @@ struct JsonInput {
         notes.acknowledged = through;
     }
 
-    void set_skips(const Token& token, std::string_view producer, std::string_view after, std::uint64_t position) {
+    void set_skips(const Grant& token, std::string_view producer, std::string_view after, std::uint64_t position) {
         if (notes.acknowledged) throw Refusal("give either after or acknowledged, not both");
         notes.skips = {parse_count(after, "after"), position, reach_of(token)};
         if (std::max(notes.skips->after, position) >= input.seq)

@@ -23,8 +23,8 @@ std::string queue_in(const Exchange& exchange) {
     return name_of_refusal_queue(producer_id(exchange.target.segments().at(2)));
 }
 
-std::string owner_mark_of(const Grant& token) {
-    return mark_of_queue_owner(owner_id(token.owner));
+std::string queue_prefix_of(const Grant& token) {
+    return mark_of_queue_owner(owner_id(token.owner)) + (token.person ? std::string(only_own_inputs) : token.prefix);
 }
 
 void answer_no_queue(const Reply& reply) {
@@ -85,8 +85,7 @@ private:
 }  // namespace
 
 void keep_refusals(Exchange& exchange) {
-    ConsumerSpec spec{
-        queue_in(exchange), owner_mark_of(exchange.token) + exchange.token.prefix, {}, refusal_quota_bytes};
+    ConsumerSpec spec{queue_in(exchange), queue_prefix_of(exchange.token), {}, refusal_quota_bytes};
     if (!exchange.body.empty()) read_json_fields(exchange.body, {{"quota_bytes", &spec.quota_bytes, false}});
     if (spec.quota_bytes > refusal_quota_bytes)
         throw Refusal(fmt::format("quota_bytes: expected at most {}", refusal_quota_bytes));
@@ -101,7 +100,7 @@ void keep_refusals(Exchange& exchange) {
 void get_refusals(Exchange& exchange) {
     Services& services = exchange.services;
     const std::string queue = queue_in(exchange);
-    const std::string reach = owner_mark_of(exchange.token) + exchange.token.prefix;
+    const std::string reach = queue_prefix_of(exchange.token);
     const std::vector<ShardId> shards = every_shard(services.calls());
     const auto page_bytes =
         static_cast<std::uint32_t>(std::max(least_refusal_page_bytes, refusal_page_bytes / shards.size()));
@@ -119,7 +118,7 @@ void acknowledge_refusals(Exchange& exchange) {
     std::string through;
     read_json_fields(exchange.body, {{"through", &through}});
     Token reaching = exchange.token;
-    reaching.prefix.insert(0, owner_mark_of(exchange.token));
+    reaching.prefix = queue_prefix_of(exchange.token);
     acknowledge(exchange.services, reaching, queue, required_bookmark(queue, through),
                 [reply = exchange.reply](const std::optional<Refusal>& refusal) {
                     if (!refusal) return reply.done("acknowledged");

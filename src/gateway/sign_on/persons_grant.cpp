@@ -27,12 +27,9 @@ void fit_to_need(Grant& grant, const Need& need, std::string_view wanted) {
     if (!grant.person || grant.person->rights.size() == 1) return;
     const std::vector<Right>& rights = grant.person->rights;
     const Right& highest = *std::ranges::max_element(rights, {}, &Right::role);
-    // Each prefix has its own positions, so a sender must have the same one whatever it asks.
-    const bool is_sender = need.object == Object::producers;
-    const TokenRole role = is_sender ? std::max(need.role, std::min(highest.role, TokenRole::send)) : need.role;
-    const auto suffices = [&](const Right& right) { return right.role >= role; };
+    const auto suffices = [&](const Right& right) { return right.role >= need.role; };
     auto chosen = std::ranges::find_if(rights, [&](const Right& right) {
-        return !is_sender && suffices(right) && (wanted.starts_with(right.prefix) || right.prefix.starts_with(wanted));
+        return suffices(right) && (wanted.starts_with(right.prefix) || right.prefix.starts_with(wanted));
     });
     if (chosen == rights.end()) chosen = std::ranges::find_if(rights, suffices);
     const Right& first = chosen == rights.end() ? highest : *chosen;

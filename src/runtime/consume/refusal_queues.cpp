@@ -18,6 +18,13 @@ bool is_queue_of(OwnerId owner, const Consumer& queue) {
     return queue.spec.prefix.starts_with(mark_of_queue_owner(owner));
 }
 
+bool keeps_refusals_at(const Consumer& queue, const Process& process, ProducerId producer) {
+    const std::string_view prefix = std::string_view(queue.spec.prefix).substr(queue_owner_mark_size);
+    const OwnerId owner = process.producers.owner(producer);  // Nobody's, if it was sent before the upgrade.
+    if (prefix == only_own_inputs) return is_queue_of(owner, queue);
+    return process.name().starts_with(prefix) && (owner == OwnerId::nobody || is_queue_of(owner, queue));
+}
+
 }  // namespace
 
 void serve_refusal_queue(Turn& turn, Subscriber client, const request::PutConsumer& put) {
@@ -43,11 +50,7 @@ void serve_refusal_queue(Turn& turn, Subscriber client, const request::PutConsum
 void queue_refusal(Turn& turn, const Process& process, const Event& input, QueuedRefusal::Cause cause,
                    ByteView reason) {
     Consumer* const queue = input.seq == 0 ? nullptr : find_refusal_queue(turn.shard, input.producer);
-    if (queue == nullptr ||
-        !process.name().starts_with(std::string_view(queue->spec.prefix).substr(queue_owner_mark_size)))
-        return;
-    const OwnerId owner = process.producers.owner(input.producer);  // Nobody's, if it was sent before the upgrade.
-    if (owner != OwnerId::nobody && !is_queue_of(owner, *queue)) return;
+    if (queue == nullptr || !keeps_refusals_at(*queue, process, input.producer)) return;
     queue->latest = std::max(queue->latest + 1, stamp_at(*queue, turn.shard.now));
     const std::string refusal = wire::encode(QueuedRefusal{cause, reason, input.message});
     queue->backlog.append(block_site(turn), {wire::Fixed64{queue->latest}, process.name(), input.seq, refusal});
