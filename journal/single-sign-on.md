@@ -69,3 +69,11 @@ With that thread made nicer by hand it was 2.9 to 4.0 ms. So verifying has a thr
 
 Keycloak 26.4.7 was tried by hand, over HTTPS, with tokens of 20 s. Its access tokens do not name the client unless a mapper is added, so the command line and the dashboard use whichever of the two tokens names the audience. It offers no scope `groups`, so the scopes are chosen from those that a provider offers.
 In 45 s and five tokens each, Python sent 6,998 inputs and Java 5,181, and both totals were right. Python's stream had every record once.
+
+## Positions and refusals of a person
+
+A token has one prefix, under which its positions and its kept refusals are filed. A person's were first filed under the shortest of their prefixes.
+A model testing sign-on found two faults in that. A person who could send to two prefixes had no refusal kept at the second, and was not told. And their position read 0 after a change of groups, or after a `login set` with the same roles in another order.
+
+Both now go by the person. An empty prefix for a person's queue would have been simpler, but a queue also keeps inputs from before the upgrade, which have no owner, and it would have shown those from beyond the person's reach. So it keeps only what the person owns.
+The price is that a second person who uses the same producer's name gets a position of their own, and not 403. The processes still refuse that person's inputs.
