@@ -63,6 +63,7 @@ void Answer::finish() {
     Evaluator evaluator(query_.plan.group_terms);
     groups_->for_each([&](const Row& group) {
         rows_.add(evaluator, group);
+        evaluator.take_letters();
         allowance_.hold(rows_.bytes() + groups_->bytes());
     });
     groups_.reset();

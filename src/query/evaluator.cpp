@@ -1,5 +1,7 @@
 #include "query/evaluator.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "module/schema/calendar.hpp"
@@ -61,6 +63,12 @@ Value combine(Op op, const Value& left, const Value& right) {
     }
 }
 
+[[noreturn]] void refuse_long_search() {
+    throw Failure(
+        fmt::format("like may compare {} MiB of text in one row, and this query needs more. Use fewer patterns",
+                    limits::letters_in_row >> 20U));
+}
+
 char lower(char letter) {
     return letter >= 'A' && letter <= 'Z' ? static_cast<char>(letter - 'A' + 'a') : letter;
 }
@@ -77,12 +85,13 @@ void refuse_overflow() {
 }
 
 // After a mismatch it is enough to let the latest % take one more character.
-bool is_like(std::string_view text, std::string_view pattern) {
+bool is_like(std::string_view text, std::string_view pattern, std::size_t& letters) {
     std::size_t at = 0;
     std::size_t next = 0;
     std::size_t after_percent = 0;
     std::size_t percent_ends = 0;
     while (at < text.size()) {
+        if (++letters > limits::letters_in_row) refuse_long_search();
         const bool has_next = next < pattern.size();
         const std::size_t literal = next + (has_next && pattern[next] == '\\' ? 1 : 0);
         if (has_next && pattern[next] == '%') {
@@ -125,6 +134,7 @@ Value Evaluator::compute(TermId id, const Row& row) {
     Step& step = steps_[id];
     if (step.op == Op::name) return Value::of_bytes(row.name);
     const Value left = value_of(step.left, row);
+    letters_ += left.bytes().size() / 32;  // Whole blocks are compared at a time.
     if (step.op < Op::add) return apply(step, left);
     if (step.op < Op::both) return combine(step.op, left, value_of(step.right, row));
     const auto decides = [&](const Value& side) { return step.op == Op::both ? side.is_false() : side.is_true(); };
@@ -145,7 +155,7 @@ Value Evaluator::apply(Step& step, const Value& operand) {
             if (std::ranges::binary_search(step.set, operand, comes_before)) return Value::of_truth(true);
             return !step.set.empty() && step.set.front().is_null() ? Value() : Value::of_truth(false);
         case Op::like:
-            return Value::of_truth(is_like(operand.bytes(), step.data));
+            return Value::of_truth(is_like(operand.bytes(), step.data, letters_));
         default:
             step.text =
                 schema::spell_date({.name = std::string(step.data)}, static_cast<std::uint64_t>(operand.integer()));

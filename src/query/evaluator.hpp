@@ -27,6 +27,9 @@ public:
         return step.op == Op::constant ? step.constant : compute(id, row);
     }
 
+    // About how many bytes of text have been compared since the last call. Call it after each row.
+    std::size_t take_letters() { return std::exchange(letters_, 0); }
+
 private:
     struct Step {
         Value constant;
@@ -39,13 +42,15 @@ private:
     };
 
     Value compute(TermId id, const Row& row);
-    static Value apply(Step& step, const Value& operand);
+    Value apply(Step& step, const Value& operand);
 
     std::vector<Step> steps_;
+    std::size_t letters_ = 0;
 };
 
-// It ignores the case of ASCII letters, as SQLite does.
-bool is_like(std::string_view text, std::string_view pattern);
+// It ignores the case of ASCII letters, as SQLite does. It adds to the `letters` that have been compared, and throws a
+// Failure once those pass their limit.
+bool is_like(std::string_view text, std::string_view pattern, std::size_t& letters);
 
 [[noreturn]] void refuse_overflow();
 

@@ -30,24 +30,21 @@ double as_shown(float number) {
 
 FieldReader::FieldReader(const schema::Schema& schema, TypeId state, const std::vector<FieldPath>& paths)
     : schema_(schema) {
-    std::vector<Wanted> wanted;
-    wanted.reserve(paths.size());
-    for (const FieldPath& path : paths) wanted.push_back({wanted.size(), path});
-    add_stretches(state, std::move(wanted));
-    while (!stretches_.empty() && stretches_.back().wanted.empty()) stretches_.pop_back();
+    Wanted all;
+    for (std::size_t cell = 0; const FieldPath& path : paths) {
+        Wanted* wanted = &all;
+        for (const std::string& step : path) wanted = &wanted->within[step];
+        wanted->cell = cell++;
+    }
+    add_stretches(state, std::move(all));
+    while (!stretches_.empty() && !stretches_.back().wanted.cell && stretches_.back().wanted.within.empty())
+        stretches_.pop_back();
 }
 
-void FieldReader::add_stretches(TypeId id, std::vector<Wanted> wanted) {
+void FieldReader::add_stretches(TypeId id, Wanted wanted) {
     const Type& type = schema_.type(id);
-    const bool is_wanted_whole = std::ranges::any_of(wanted, [](const Wanted& each) { return each.rest.empty(); });
-    if (type.kind == schema::Kind::structure && !type.parts.empty() && !is_wanted_whole) {
-        for (const auto& field : type.parts) {
-            std::vector<Wanted> within;
-            for (const auto& [cell, rest] : wanted) {
-                if (rest.front() == field.name) within.push_back({cell, rest.subspan(1)});
-            }
-            add_stretches(field.type, std::move(within));
-        }
+    if (type.kind == schema::Kind::structure && !type.parts.empty() && !wanted.cell) {
+        for (const auto& field : type.parts) add_stretches(field.type, std::move(wanted.within[field.name]));
         return;
     }
     Stretch& stretch = stretches_.emplace_back(Stretch{.type = id, .wanted = std::move(wanted)});
@@ -60,17 +57,12 @@ void FieldReader::add_stretches(TypeId id, std::vector<Wanted> wanted) {
 }
 
 void FieldReader::read(ByteView state, std::span<Value> cells) const {
+    std::ranges::fill(cells, Value());
     Input in(state);
     for (const Stretch& stretch : stretches_) {
-        if (stretch.wanted.size() == 1 && stretch.wanted[0].rest.empty()) {
-            cells[stretch.wanted[0].cell] = read_value(stretch.type, in);
-            continue;
-        }
-        for (const auto& [cell, rest] : stretch.wanted) {
-            Input again = in;
-            cells[cell] = reach(stretch.type, rest, again);
-        }
-        if (stretch.skipped == Stretch::Skipped::as_varint) {
+        if (stretch.wanted.cell || !stretch.wanted.within.empty()) {
+            walk(stretch.type, stretch.wanted, in, cells);
+        } else if (stretch.skipped == Stretch::Skipped::as_varint) {
             in.varint();
         } else {
             stretch.skipped == Stretch::Skipped::by_size ? in.take(stretch.size) : skip(stretch.type, in);
@@ -79,27 +71,31 @@ void FieldReader::read(ByteView state, std::span<Value> cells) const {
     schema::require_ok(in);
 }
 
-Value FieldReader::reach(TypeId id, std::span<const std::string> path, Input& in) const {
-    if (path.empty()) return read_value(id, in);
+void FieldReader::walk(TypeId id, const Wanted& wanted, Input& in, std::span<Value> cells) const {
+    if (wanted.cell) {
+        Input again = in;
+        cells[*wanted.cell] = read_value(id, wanted.within.empty() ? in : again);
+        if (wanted.within.empty()) return;
+    }
+    for (; schema_.type(id).kind == schema::Kind::optional; id = schema_.type(id).parts[0].type) {
+        if (!in.flag()) return;
+    }
+    const auto step_into = [&](std::string_view name, TypeId part) {
+        const auto found = wanted.within.find(name);
+        found == wanted.within.end() ? static_cast<void>(skip(part, in)) : walk(part, found->second, in, cells);
+    };
     const Type& type = schema_.type(id);
-    if (type.kind == schema::Kind::optional) return in.flag() ? reach(type.parts[0].type, path, in) : Value();
     if (type.kind == schema::Kind::variant) {
         const description::Part& held = schema::read_alternative(in, type);
-        return held.name == path.front() ? reach(held.type, path.subspan(1), in) : Value();
+        step_into(held.name, held.type);
+    } else if (type.kind == schema::Kind::structure && !type.parts.empty()) {
+        for (const auto& field : type.parts) step_into(field.name, field.type);
+    } else if (is_map_by_text(schema_, type)) {
+        for (std::size_t left = schema::read_count(in, type); left != 0; --left)
+            step_into(in.take(in.count(1)), type.parts[1].type);
+    } else {
+        skip(id, in);
     }
-    if (type.kind == schema::Kind::structure) {
-        for (const auto& field : type.parts) {
-            if (field.name == path.front()) return reach(field.type, path.subspan(1), in);
-            skip(field.type, in);
-        }
-    }
-    if (is_map_by_text(schema_, type)) {
-        for (std::size_t left = schema::read_count(in, type); left != 0; --left) {
-            if (in.take(in.count(1)) == path.front()) return reach(type.parts[1].type, path.subspan(1), in);
-            skip(type.parts[1].type, in);
-        }
-    }
-    return {};
 }
 
 Value FieldReader::read_value(TypeId id, Input& in) const {

@@ -2,6 +2,7 @@
 // field of a struct, an alternative of a variant or a key of a map. A value is null if the state lacks such a step.
 #pragma once
 
+#include <map>
 #include <span>
 
 #include "module/schema/walk.hpp"
@@ -27,9 +28,10 @@ public:
     void read(ByteView state, std::span<Value> cells) const;
 
 private:
+    // Of one value. However much is wanted of a large map, it is walked once.
     struct Wanted {
-        std::size_t cell = 0;
-        std::span<const std::string> rest;  // Of its path.
+        std::optional<std::size_t> cell;  // For the value itself.
+        std::map<std::string_view, Wanted> within;
     };
     // The state is a run of these, since a struct is only its fields.
     struct Stretch {
@@ -38,11 +40,11 @@ private:
         schema::TypeId type = 0;
         Skipped skipped = Skipped::by_walk;
         std::size_t size = 0;
-        std::vector<Wanted> wanted;
+        Wanted wanted;
     };
 
-    void add_stretches(schema::TypeId id, std::vector<Wanted> wanted);
-    Value reach(schema::TypeId id, std::span<const std::string> path, schema::Input& in) const;
+    void add_stretches(schema::TypeId id, Wanted wanted);
+    void walk(schema::TypeId id, const Wanted& wanted, schema::Input& in, std::span<Value> cells) const;
     Value read_value(schema::TypeId id, schema::Input& in) const;
     ByteView skip(schema::TypeId id, schema::Input& in) const;
 

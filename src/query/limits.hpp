@@ -9,6 +9,8 @@ namespace tandem::query::limits {
 constexpr std::size_t words = 1000;
 constexpr std::size_t terms = 8 * words;  // Worked out for a row. `*` and `between` make more than they have words.
 constexpr std::size_t pattern_bytes = 1000;
+// Compared by `like` in one row, which nothing can interrupt. That takes some tens of milliseconds.
+constexpr std::size_t letters_in_row = std::size_t{16} << 20U;
 
 struct Memory {
     std::size_t of_one = 0;

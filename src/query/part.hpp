@@ -41,6 +41,7 @@ public:
         if (!passes(plan_.filter, row)) return;
         plan_.is_grouped ? groups_.add(evaluator_, row) : rows_.add(evaluator_, row);
     }
+    std::size_t take_letters() { return evaluator_.take_letters(); }
     WaitingInputs& waiting() { return waiting_; }
 
     [[nodiscard]] bool is_full() const { return !plan_.is_grouped && rows_.is_full(); }

@@ -101,7 +101,7 @@ TEST(Queries, AreAnsweredThroughEveryInterfaceAndWithinATokensPrefix) {
     EXPECT_THAT([&] { client.query<ModeCount>(sql); }, testing::ThrowsMessage<ClientError>(HasSubstr("allow_waiting")));
 }
 
-TEST(Queries, ALargeAnswerComesWholeAndOneTooLargeIsRefused) {
+TEST(Queries, ALargeAnswerComesWholeUnlessAnErasureEndsItAndOneTooLargeIsRefused) {
     TestCluster cluster({.module = ESTATE1, .boxes = 3});
     Client client = client_of(cluster);
     for (int key = 0; key < 100; ++key)
@@ -109,7 +109,17 @@ TEST(Queries, ALargeAnswerComesWholeAndOneTooLargeIsRefused) {
     client.flush();
     const std::string line = R"({"owner":")" + std::string(100'000, 'x') + "\"}\n";
     EXPECT_EQ(lines_for(cluster.client(), "select owner from site").size(), 100 * line.size());
-    const std::string sql = fmt::format("select {} from site", fmt::join(std::vector<std::string>(28, "owner"), ", "));
+    rest::Connection slow(cluster.cluster_file(), cluster.endpoint(0), patience);
+    std::string text =
+        slow.open(
+                request_for(fmt::format("select {} from site", fmt::join(std::vector<std::string>(10, "owner"), ", "))),
+                patience)
+            .body;
+    ASSERT_THAT(cluster.tandem({"erase", "site/7"}), prints());
+    while (slow.read_some(text, patience)) continue;
+    EXPECT_THAT(text.substr(text.size() - 100), HasSubstr("an erasure came in between"));
+
+    const std::string sql = fmt::format("select {} from site", fmt::join(std::vector<std::string>(30, "owner"), ", "));
     const rest::Response refused = cluster.client().call(request_for(sql), patience);
     EXPECT_EQ(refused.status, 413);
     EXPECT_THAT(refused.problem(), HasSubstr("MiB that a query may hold"));

@@ -228,6 +228,20 @@ TEST_F(InShard, APartThatOutgrowsItsLimitIsRefusedAndFreed) {
     EXPECT_EQ(*workspace->query_bytes, 0);
 }
 
+TEST_F(InShard, SearchingLongTextsTakesManyPiecesAndOneRowCannotTakeLong) {
+    start();
+    constexpr int sites = 20;
+    for (int key = 0; key < sites; ++key)
+        send(fmt::format("site/{}", key), estate::Become{{.owner = std::string(500'000, '0')}});
+    const CutId plain = begin("select count(*) as n from site where owner like '%fault%'");
+    int pieces = 0;
+    for (; Cuts::has_query_work(*shard); ++pieces) Cuts::work_on_queries(*shard);
+    EXPECT_GE(pieces, sites);
+    EXPECT_EQ(finish(plain), "{\"n\":0}\n");
+    EXPECT_THAT(finish(begin(fmt::format("select 1 from site where owner like '%{}1%'", std::string(990, '0')))),
+                HasSubstr("refused: like may compare 16 MiB"));
+}
+
 TEST_F(InShard, AbandonedQueriesLeaveRoomForScansAndEndWithTheirLease) {
     start();
     add_sites(10);

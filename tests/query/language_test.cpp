@@ -32,6 +32,7 @@ struct Sites {
             for (std::size_t place = shard; place < all.size(); place += shards) {
                 const std::string name = fmt::format("site/{}", place);
                 const std::string state = encode_value(all[place]);
+                part.take_letters();
                 if (!part.passes_by_name({name, cells})) continue;
                 placed&& place % 2 == 0 ? placed->read(&all[place], cells) : reader.read(state, cells);
                 part.add({name, cells});
@@ -145,6 +146,15 @@ TEST(Language, AMapsKeyIsTakenAsItWasWritten) {
                                     R"(tags."a""#0" f, tags.select g from site)",
                                     long_key)),
               R"({"a":1,"b":2,"c":null,"d":4,"e":null,"f":5,"g":6})"
+              "\n");
+}
+
+TEST(Language, AValueAndWhatLiesWithinItCanBeSelectedTogether) {
+    const Sites sites{{{.depot = estate::Place{"Aue", 4}, .tags = {{"a", 1}, {"b", 2}}}, {}}};
+    EXPECT_EQ(sites.ask("select depot.zone z, depot d, tags.b b, tags t, tags.a a from site order by z"),
+              R"({"z":null,"d":null,"b":null,"t":{},"a":null})"
+              "\n"
+              R"({"z":4,"d":{"town":"Aue","zone":4,"height":0},"b":2,"t":{"a":1,"b":2},"a":1})"
               "\n");
 }
 

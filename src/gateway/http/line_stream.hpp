@@ -13,7 +13,7 @@ public:
 
     void on_input(Buffer& input) final { input.clear(); }
     void on_alarm() final;
-    void on_cluster_change() final;
+    void on_cluster_change() override;
     [[nodiscard]] bool streams_to_person() const final { return token_.person != nullptr; }
     [[nodiscard]] bool owes_answer() const final { return !has_ended_; }
 

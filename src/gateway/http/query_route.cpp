@@ -40,6 +40,11 @@ public:
     }
 
     void on_all_sent() override { write_on(); }
+    // An answer that a slow client is reading would otherwise keep an erased process's state here.
+    void on_cluster_change() override {
+        LineStream::on_cluster_change();
+        if (is_answering_ && services_.map().erasures != erasures_) break_off("an erasure came in between. Try again");
+    }
 
 private:
     void aside(std::function<void()> work, std::function<void()> then) {
@@ -95,6 +100,7 @@ private:
             return give_up(refusal.what(), refusal.status());
         }
         const auto self = shared_from_this();
+        erasures_ = services_.map().erasures;
         answer_ = std::make_shared<query::Answer>(std::move(query), services_.queries.held_bytes());
         attempt_query(services_.dispatcher, {.cut = new_cut_id(),
                                              .answer = answer_,
@@ -104,8 +110,9 @@ private:
     }
 
     void on_attempted(const std::optional<query::Failure>& failure) {
-        if (!failure) return begin_answer();
+        if (!failure && services_.map().erasures == erasures_) return begin_answer();
         services_.offload([answer = std::move(answer_)]() mutable { answer.reset(); });
+        if (!failure) return try_again("an erasure came in between");
         if (failure->fault() == Fault::passing) return try_again(failure->what());
         give_up(failure->what(),
                 failure->fault() == Fault::too_large ? Status::payload_too_large : Status::bad_request);
@@ -129,6 +136,7 @@ private:
     void begin_answer() {
         services_.queries.leave();
         if (!is_open()) return;
+        is_answering_ = true;
         begin();
         note_progress();
         if (lists_columns_) {
@@ -175,6 +183,8 @@ private:
     const bool names_enumerators_;
     Instant give_up_at_;
     Duration pause_ = first_query_pause;
+    std::vector<Erasure> erasures_;  // As the map had them when the attempt began.
+    bool is_answering_ = false;
     std::shared_ptr<query::Answer> answer_;
     std::optional<std::size_t> next_row_;  // Empty until the answer is whole, and while a page is being written.
 };

@@ -382,7 +382,9 @@ TermId Binder::bind_like(const Expression& like) {
     if (written.size() > limits::pattern_bytes)
         throw Failure(fmt::format("the pattern of like may have {} bytes", limits::pattern_bytes));
     const std::string escape = like.operands.size() == 3 ? like.operands[2].word : "";
-    if (like.operands.size() == 3 && !is_like(escape, "_")) throw Failure("the escape of like must be one character");
+    std::size_t letters = 0;
+    if (like.operands.size() == 3 && !is_like(escape, "_", letters))
+        throw Failure("the escape of like must be one character");
     return add({.op = Op::like, .left = subject.term, .data = pattern_of(written, escape)});
 }
 

@@ -43,6 +43,7 @@ bool QueryRun::is_due(std::size_t place) {
     }
     const std::string_view name = processes.name_at(place);
     if (same_bytes(name.substr(0, plan_.prefix.size()), plan_.prefix)) {
+        if (plan_.name_filter) steps_ = steps_per_row_;
         const bool rests = processes.rests(place);
         if (rests ? processes.habit_at(place).is_parked : processes.is_unsettled(place)) return true;
         if ((!rests || processes.type_at(place) != nullptr) && part_->passes_by_name({name, cells_})) {
@@ -62,7 +63,8 @@ void QueryRun::prefetch_state(const Process& process) const {
 void QueryRun::read(std::size_t place, Visited& visited) {
     unread_.erase(place);
     const Ties* const ties = visited.process == nullptr ? nullptr : visited.process->ties.get();
-    if (ties != nullptr && ties->inputs_in_mail != 0) part_->waiting().add(ties->inputs_in_mail, visited.name);
+    if (ties != nullptr && ties->acknowledged_inputs() != 0)
+        part_->waiting().add(ties->acknowledged_inputs(), visited.name);
     const query::Row row{visited.name, cells_};
     if (visited.type == nullptr || !part_->passes_by_name(row)) return;
     if (!plan_.fields.empty()) read_cells(visited);
@@ -81,8 +83,16 @@ void QueryRun::read_cells(Visited& visited) {
 
 void QueryRun::add(const query::Row& row) {
     constexpr std::size_t counted_at_once = 64 * limits::kib;
+    steps_ = steps_per_row_;
+    for (const query::Value& cell : row.cells) cell_bytes_ += cell.bytes().size();
     part_->add(row);
     if (part_->bytes() > counted_bytes_ + counted_at_once) allowance_.hold(counted_bytes_ = part_->bytes());
+}
+
+std::size_t QueryRun::take_nanoseconds() {
+    constexpr std::size_t for_step = 5;
+    constexpr std::size_t for_letter = 2;
+    return for_step * std::exchange(steps_, 0) + for_letter * part_->take_letters() + std::exchange(cell_bytes_, 0) / 2;
 }
 
 // A hook is its author's code, which may only run in a step of every copy.

@@ -36,9 +36,8 @@ public:
     // These two are for one that is due. The first is for an awake one, once its record has arrived.
     void prefetch_state(const Process& process) const;
     void read(std::size_t place, Visited& visited);
-    [[nodiscard]] std::size_t steps_per_row() const { return steps_per_row_; }
-    // How many of those `is_due` may take.
-    [[nodiscard]] std::size_t steps_by_name() const { return plan_.name_filter || cells_.empty() ? steps_per_row_ : 0; }
+    // About how long the latest process has taken, beside fetching and saving it.
+    std::size_t take_nanoseconds();
     [[nodiscard]] bool has_enough() const { return part_->is_full(); }
     void finish();
     void fail(const query::Failure& failure);
@@ -63,6 +62,8 @@ private:
     std::optional<query::Part> part_;
     query::Allowance allowance_;
     std::size_t counted_bytes_ = 0;
+    std::size_t steps_ = 0;  // These two are of the latest process.
+    std::size_t cell_bytes_ = 0;
     Buffer stream_;
     std::uint64_t checksum_ = 0;
 };

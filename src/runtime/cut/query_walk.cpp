@@ -7,10 +7,9 @@ namespace {
 
 constexpr std::size_t piece_ns = 500'000;
 constexpr std::size_t name_ns = 10;
-constexpr std::size_t step_ns = 5;
 constexpr std::size_t record_ns = 50;
 constexpr std::size_t disk_ns = 2000;
-constexpr std::size_t saved_bytes_per_ns = 2;
+constexpr std::size_t saved_byte_ns = 1;
 
 query::Failure failure_to_read(const std::runtime_error& error) {
     return query::Failure(std::string("a state cannot be read: ") + error.what());
@@ -77,8 +76,9 @@ void QueryWalk::fetch_batch(Walker& walker) {
     }
     for (walker.next = *place; place && batch_.size() < most && work_ns_ < piece_ns;
          place = run.first_unread(*place + 1)) {
-        work_ns_ += name_ns + step_ns * run.steps_by_name();
-        if (!run.is_due(*place)) continue;
+        const bool is_due = run.is_due(*place);
+        work_ns_ += name_ns + run.take_nanoseconds();
+        if (!is_due) continue;
         const Process* const awake = processes.awake_at(batch_.emplace_back(*place));
         awake == nullptr ? processes.prefetch(*place)
                          : prefetch_bytes(awake, sizeof awake->instance + sizeof awake->ties);
@@ -93,6 +93,7 @@ void QueryWalk::read_for_all(std::size_t place) {
     for (const Walker& walker : walkers_) {
         attempt(*walker.run, [&] {
             if (walker.run->is_due(place)) due_.push_back(walker.run);
+            work_ns_ += walker.run->take_nanoseconds();
         });
     }
     if (!due_.empty()) read_for_those_due(place);
@@ -105,8 +106,10 @@ void QueryWalk::read_for_those_due(std::size_t place) try {
     Visited visited{.name = processes.name_at(place), .buffer = state_};
     const auto read_for_each = [&] {
         for (QueryRun* const run : due_) {
-            work_ns_ += step_ns * run->steps_per_row();
-            attempt(*run, [&] { run->read(place, visited); });
+            attempt(*run, [&] {
+                run->read(place, visited);
+                work_ns_ += run->take_nanoseconds();
+            });
         }
     };
     if (processes.rests(place) && !processes.habit_at(place).is_parked) {
@@ -120,7 +123,7 @@ void QueryWalk::read_for_those_due(std::size_t place) try {
             read_for_each();
         });
     }
-    work_ns_ += (processes.is_on_disk(place) ? disk_ns : record_ns) + state_.size() / saved_bytes_per_ns;
+    work_ns_ += (processes.is_on_disk(place) ? disk_ns : record_ns) + state_.size() * saved_byte_ns;
 } catch (const std::runtime_error& error) {
     for (QueryRun* const run : due_) run->fail(failure_to_read(error));
     has_ended_any_ = true;

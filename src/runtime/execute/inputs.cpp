@@ -465,6 +465,8 @@ private:
         if (process_->ties && turn_.has_old_rules)
             protocol_10::count_input(shard_, *process_, input_.message, had_slow_inputs_);
         if (waits_) [[unlikely]] {
+            Ties& ties = *process_->ties;
+            ties.queued_inputs = std::min(ties.queued_inputs + 1, ties.inputs_in_mail);
             answer_queued(/*is_repeat=*/false);
         } else {
             acknowledge(answer::Saved{reply});

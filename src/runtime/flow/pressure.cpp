@@ -20,7 +20,7 @@ void uncount(Ties& ties, const Event& mail) {
     ties.mail_bytes -= bytes_of(mail);
     ties.replies_in_mail.remove(mail.message);
     if (mail.cause == Cause::input) {
-        --ties.inputs_in_mail;
+        ties.queued_inputs = std::min(ties.queued_inputs, --ties.inputs_in_mail);
         ties.waiting_inputs.remove(mail.input_id());
     }
     if (mail.cause != Cause::broadcast) return;
@@ -74,6 +74,7 @@ void set_parked(Turn& turn, Process& process, Parked::Why why, std::string reaso
 
 void clear_parked(Turn& turn, Process& process) {
     process.ties->parked.reset();
+    process.ties->queued_inputs = 0;
     turn.shard.parked.erase(std::string(process.name()));
 }
 
@@ -141,7 +142,7 @@ void drop_mail(Ties& ties) {
     ties.waiters.clear();
     ties.replies_in_mail = {};
     ties.waiting_inputs = {};
-    ties.mail_bytes = ties.inputs_in_mail = ties.broadcasts_in_mail = 0;
+    ties.mail_bytes = ties.inputs_in_mail = ties.queued_inputs = ties.broadcasts_in_mail = 0;
 }
 
 void remove_mail_if(Turn& turn, Process& process, const std::function<bool(const Event&)>& is_removed) {

@@ -94,6 +94,8 @@ struct Ties {
         mail;  // Events that wait, because it is parked, or slow, or has not yet worked off what gathered then.
     std::uint64_t mail_bytes = 0;
     std::uint64_t inputs_in_mail = 0;
+    // The last so many of those are known to be unacknowledged. It is in no snapshot, and never affects execution.
+    std::uint64_t queued_inputs = 0;
     std::uint64_t broadcasts_in_mail = 0;  // It follows from the mail.
     RepliesInMail replies_in_mail;         // Likewise.
     InputsInMail waiting_inputs;
@@ -121,6 +123,8 @@ struct Ties {
 
     LogLines log;
 
+    // At most. A parked process acknowledges all that it holds.
+    [[nodiscard]] std::uint64_t acknowledged_inputs() const { return inputs_in_mail - (parked ? 0 : queued_inputs); }
     [[nodiscard]] bool needs_tick_at_once() const {
         return !unsent.empty() || paced.needs_tick_at_once(parked.has_value());
     }
