@@ -1,4 +1,5 @@
 // Who is told to wait, what that costs the others, and that it changes no order and no answer.
+#include "protocol/cut_items.hpp"
 #include "protocol/notice.hpp"
 #include "runtime/fixture.hpp"
 #include "runtime/state/letters.hpp"
@@ -79,6 +80,18 @@ TEST_F(Scheduler, AnInputThatWaitsIsAnsweredOnlyOnceItHasRun) {
     EXPECT_EQ(decode_message<Report>(reply_in(submit(a, 1, {{add, 1}, {reply}}))), (Report{1, ""}));
     EXPECT_TRUE(is<answer::Saved>(submit(a, 2, {{add, 1}})));
     EXPECT_EQ(rig.state(a).total, 2);
+}
+
+TEST_F(Scheduler, AScanDoesNotTakeAQueuedInputForAcknowledged) {
+    make_slow(a);
+    ASSERT_TRUE(is<answer::Queued>(submit(a, 1, {{add, 1}})));
+    constexpr CutId cut{1};
+    rig.ask(0, request::OpenCut{cut, {CutContents::Kind::states, a}});
+    ASSERT_EQ(rig.summary(a).mail, 1);
+    rig.ask(0, request::AdvanceCut{cut, CutStep::take});
+    rig.ask(0, request::AdvanceCut{cut, CutStep::seal});
+    ByteView items = std::get<answer::CutPage>(rig.ask(0, request::ReadCut{cut, {}, 1'000'000})).bytes;
+    EXPECT_TRUE(std::holds_alternative<item::State>(decode_item(take_item(items)).value()));
 }
 
 TEST_F(Scheduler, AMomentsWorthOfInputsWaitsInOrderAndEachIsAnsweredUnasked) {

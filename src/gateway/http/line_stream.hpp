@@ -12,8 +12,9 @@ public:
     LineStream(const Takeover& takeover, const Exchange& exchange);
 
     void on_input(Buffer& input) final { input.clear(); }
-    void on_alarm() final;
-    void on_cluster_change() override;
+    // It rings each second, once the stream has begun.
+    void on_alarm() override;
+    void on_cluster_change() final;
     [[nodiscard]] bool streams_to_person() const final { return token_.person != nullptr; }
     [[nodiscard]] bool owes_answer() const final { return !has_ended_; }
 

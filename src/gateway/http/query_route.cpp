@@ -40,10 +40,9 @@ public:
     }
 
     void on_all_sent() override { write_on(); }
-    // An answer that a slow client is reading would otherwise keep an erased process's state here.
-    void on_cluster_change() override {
-        LineStream::on_cluster_change();
-        if (is_answering_ && services_.map().erasures != erasures_) break_off("an erasure came in between. Try again");
+    void on_alarm() override {
+        if (is_answering_) end_if_outdated();
+        if (is_open()) LineStream::on_alarm();
     }
 
 private:
@@ -169,7 +168,13 @@ private:
         schema::Problem problem;
     };
 
+    // An answer that a slow client is reading would otherwise keep an erased process's state here.
+    void end_if_outdated() {
+        if (services_.map().erasures != erasures_) break_off("an erasure came in between. Try again");
+    }
+
     void on_written(const Page& page) {
+        end_if_outdated();
         if (page.problem) break_off(*page.problem);
         if (!is_open()) return;
         send(page.lines.view());
