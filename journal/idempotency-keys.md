@@ -49,5 +49,5 @@ Five boxes on one crowded machine began with one shard. Three C++ clients sent 1
 
 - **That only the first page has expired keys.** An erasure's notices made that page grow, and it was cut in two. The sweep then stepped back, dropped a command's key twice, and so spoilt the checksum of every later snapshot. The same model found it. The drawn test had compared only replies, and now compares the checksum too.
 - **That replies come in the order of their keys.** A model testing as a user had one event answer 30,000 keyed inputs by rank. Each reply rewrote a page, inside the handler's time, and the process parked at its limit of 1 s. Each sweep also read the key of every waiting caller.
-  Keys whose replies are deferred now stay in memory, and changed replies go to their pages later, a page at a time.
+  Keys whose replies are deferred now stay in memory, and changed replies go to their pages later, a page at a time. That event now takes 0.16 s of the processor.
 - *That a whole page could be decoded for each repeat.* Repeats of old keys then ran at 21,000 a second. Only the one record is decoded now.

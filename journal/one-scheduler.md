@@ -114,7 +114,10 @@ The collector's node was profiled in two runs, one before and one after. It had 
 | The longest wait of other meters | 4.3 s | | 3.8 s |
 
 So the long waits are those of messages that queue in the channels behind the flood, until the node has put it all into the mail. That takes about 0.7 core-seconds for a million, which is the floor of this design.
-The second run ended at 150 s with 589,000 messages collected, at a load of 85 on 32 cores. Nothing here has been run on a quiet machine.
+The second run ended at 150 s with 589,000 messages collected, at a load of 85 on 32 cores. A third, with about 24 cores busy, collected all in 49 s and wrote 2.7 GB. The senders' readings waited 68 ms on average and others' 71 ms, but still up to 3.8 s.
+Nothing here has been run on a quiet machine.
+
+With queued inputs, the sketch and buried processes, `national_benchmark --meters 40000 --seconds 10` took 3,909.6 million instructions by callgrind, against 3,899.2 million just before them.
 
 ## What is left
 
