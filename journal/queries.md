@@ -61,6 +61,27 @@ Twelve queries share one walk. We had expected that to make twelve cost little m
 One run of `bench/survey.py queries`, over 10.26 million processes on a shared machine of 32 cores with 0.6 of them stolen, had a median query of **360 ms**, and every answer was right.
 Its p99 was 672 ms, and its longest wait during a query 715 ms. Three runs without queries on that machine had a p99 of 233, 303 and 5,112 ms. So it does not show whether a query adds under 50 ms.
 
+Later runs had 2.05 million processes on six boxes of two nodes, on the same machine while other work kept 23 to 31 of its cores busy. Every answer was right. The figures are in ms.
+
+| Queries | Median | Longest | A reading's p99 outside them | And during them | Primaries replaced |
+|---|---|---|---|---|---|
+| One at a time | 176 | 262 | 76 | 209 | 1 |
+| The same | 418 | 2,446 | 104 | 270 | 8 |
+| The same | 434 | 2,164 | 168 | 205 | 15 |
+| The same | 418 | 931 | 121 | 117 | 12 |
+| Twelve at once, until the last | 803 | 1,174 | 59 | 86 | 4 |
+
+So two of five runs added well over 50 ms. Nobody has parted the two suspects: the walk's want of cores on a full machine, and the cut, which holds every shard's answers until the slowest has committed.
+Two earlier runs of 5.1 million, with over 70 threads ready and before backups could finish a part, ended with no figures. Their errors were not kept.
+
+Each interface was then timed on an idle cluster of three boxes on that machine, with the grid's meters. These are the medians of five, in ms.
+
+| Query | `tandem query` | With `--csv` | HTTP | Python |
+|---|---|---|---|---|
+| Ten groups of 1,000 meters | 43 | 50 | 26 | 18 |
+| Ten groups of 200,000 | 75 | 84 | 83 | 75 |
+| Two columns of all 200,000 | 420 | 216 | 80 | 224 |
+
 ## What a tester found
 
 | Find | Cause | Cure |
