@@ -15,4 +15,9 @@ A backlog then takes seconds to drain, and its senders take no inputs meanwhile.
 
 With zones that lie apart as well, 10 of 8,611 seeds with such windows waited 5 to 12 s, all under a heavy load. So the seeds combine the two only under a light one.
 
+Since credit [returns early](../slow-commits.md), that story passes on five of eight seeds, with 3.4 to 4.4 s. The other three wait 8 to 9 s for an acknowledgement, and were not traced.
+
+**With no log kept,** a member that answers one entry late is sent nothing more until it has fetched a snapshot. In seed 7200031008 a distant member did so after every entry, and never became fit to lead. The maps of 7300002226 look the same.
+Asking such a member at once where it stands was tried, and made a like story's waits longer. A real cluster keeps four times its window, so this cannot come about there.
+
 **Test.** `KnownBugFullWindows.*`.
