@@ -72,6 +72,19 @@ TEST(Room, ABoxThatLosesSomeOfItsCoresKeepsSomeOfItsPrimariesThoughTheTheftFlick
     EXPECT_LE(cluster.primaries_replaced(), 4);
 }
 
+TEST(Room, LittleMovesWhenEveryBoxBecomesEquallyShort) {
+    Story story(costly_sites(), loaded);
+    Cluster& cluster = story.cluster;
+    story.workload.start();
+    cluster.run_for(2s);
+    for (const BoxId box : box_ids(cluster.box_count())) cluster.machine(box).stolen_percent = 55;
+    cluster.run_for(2s);  // The first to notice still take the others for sound.
+    const std::uint64_t replaced = cluster.primaries_replaced();
+    cluster.run_for(4s);
+    EXPECT_TRUE(cluster.host(robbed)->lane(0).room().is_short());
+    EXPECT_LE(cluster.primaries_replaced() - replaced, 4);
+}
+
 TEST(Room, NothingMovesWhileEveryBoxIsEquallyShort) {
     Story story(costly_sites(), loaded);
     Cluster& cluster = story.cluster;

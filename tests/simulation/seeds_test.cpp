@@ -63,7 +63,7 @@ TEST(Simulator, ReachesEveryRarePathThatNoStoryDoes) {
         for (const std::string& name : names) left.erase(name);
     };
     // The simulator stands in for these.
-    for (const char* folder : {"src/io", "src/gateway/http"}) strike_off(names_marked("TANDEM_RARE(", folder));
+    strike_off(names_marked("TANDEM_RARE(", "src/io"));
     strike_off(names_marked("ExpectRarePath rare_path(", "tests/simulation"));
     strike_off(names_marked("rare_paths_taken()[", "tests/simulation"));
     // Cells neither watch nor flood, and no simulated fault hands a node a snapshot or an entry that it cannot read.

@@ -42,7 +42,7 @@ private:
     bool has_plain_ids_ = false;
     bool started_ = false;
     bool is_paused_ = false;
-    bool is_far_behind_ = false;  // As its feed was when it was paused.
+    bool is_far_behind_ = false;           // As its feed was when it was paused.
     std::optional<std::uint64_t> ticket_;  // Its place in the line, if it was paused when its turn came.
     std::optional<std::uint64_t> feed_;
 };
