@@ -57,7 +57,7 @@ Three more models read the tests that others had changed since 91b317c7. The fir
 | `Room.NothingMovesWhileEveryBoxIsEquallyShort` | A second more to settle, and four moves allowed | Fails on two seeds of three, with 2 and 3 moves, in `KnownBugRoom` |
 | `Room.PrimariesLeaveABox*` | It counted eight hand-overs in all, then 20, and then had no bound | Fails with 12 to 14, in `KnownBugRoom` |
 | `Room.ATakeOverPassesABoxThatIsShort` | 4 s to notice, in place of 2 | Passes, and is back |
-| `StandIns.*`, now `Room.ADeadBoxsBusyPrimaries*` | 15 s with no load for the return, in place of 5 s under load. No bound on waits | Passes, and is back |
+| `StandIns.*`, now `Room.ADeadBoxsBusyPrimaries*` | 15 s with no load for the return, in place of 5 s under load. No bound on waits | Was put back, and [loosened again](#weaker) |
 | `HeldInputs.*`, `Scenario.APacedProcess*` | Only under protocol 10, with no successor | Both workloads pass under protocol 11, and run under both |
 | `PacedProcesses.InputsThatArriveTogether*`, `PuttingOffInProtocol10` | The same | Each has a successor in `Scheduler` |
 
@@ -112,3 +112,40 @@ The checker of these changed `waits_in_node.ts`, whose model took kept messages 
 ### A rare path that no seed reached
 
 `Simulator.ReachesEveryRarePathThatNoStoryDoes` ran for over ten minutes, since it goes on for 5,000 seeds while a path is left. After 1,000 seeds one was: a request for an erased name that is no repeat. A story took that path already, and now asserts so. The test then passed in 87 s.
+
+## The tests that queries, sign-on, keys and capacity changed
+
+A model that wrote none of them read every changed line of a test from b03520c9 to 90d87aa2, and some earlier changes that had had no second reader. It ran nothing.
+
+### Weaker
+
+| Test | What is no longer shown |
+|---|---|
+| `Room.ADeadBoxsBusyPrimaries*` | **It was loosened after it failed.** It demanded both shards at home after 5 s under load. Now one need only be seen there once in 10 s. The manual lets a strained home wait, but no `KnownBug` keeps the strict form |
+| `KnownBugRemovedBox`, deleted | That a removed box's files open no header. They still do. Its successor tests the alert, and the manual states the limit |
+| `Room.AShardThatFillsALane*` | That the lane is short at one given instant. It now has 2 s to become so, and costs 2,000 µs a kilobyte in place of 1,800. It still allows no move |
+
+Two more were undone after this reading. `Room.LittleMoves*` had been deleted, though its successor neither begins the theft under load nor asserts that a box is short. And `Simulator.ReachesEveryRarePath*` had exempted all of `src/gateway/http`.
+
+### Following a change that the manual states
+
+| Test | Verdict |
+|---|---|
+| `consumers_miss_nothing` | A record may have two ids, and ids must now rise. The rule is wider than the manual: any excused fault allows another branch, even a slow disk, and ids of two lengths pass without an upgrade |
+| `Services.AnAnswerThatComesAfterAnErasure*` | Stricter about files, which may never hold the answer. But it watches for 3 s, and nothing shows that the answer came, so a slow machine passes it for nothing |
+| `KnownBugFolderStamp`, deleted | A change of mode still loses the stamp. `AreNotResetByAChangeOfMode*` tests that readers keep their place |
+| `Scheduler`, `Answers` | A waiting input is `Queued`, and the next may join it. New tests show when it may not |
+| Two `Inputs` that are full of keys | They run under protocol 10, which alone has those limits. `Keeping` fills a shard under protocol 11 |
+| `Batching` | Nothing is held for a round trip under 30 ms |
+| `SignedRights.OnEveryRoute` | Each person may raise a position of their own. It still asserts that the victim's stays |
+| `DepartureTest`, and the refusals of a fourth spare in `Boxes` and `Site` | They follow the new rule and limit |
+
+### As strict
+
+`TwoBoxes`, `Twins`, `CatchingUp`, `CompactForm`, `Halves`, `Directory`, `FlatRecords.AStormMoves*`, `Rights`, the two former `KnownBugRoom`, and the mocks and rigs follow a signature or an inner detail.
+`KnownBugFullWindows` now has five seeds, so a fix must pass them all. No seed can reach the rare path "keys go to disk", which `ManyKeys` takes. `national_benchmark` has another load, so its earlier figures do not compare.
+
+### New tests
+
+Each asserts something. Those of sign-on depend on the machine's speed: four in `sign_on_test.cpp`, and those in `sign_on.test.ts`, must do several steps before a real token expires after 6 or 8 s.
+`SignOn.AnOutageStopsNoToken*` has the most to do, since it also waits for the map to spread in that time. The new bounds on time in `LateStorm` and `RepairPace` are in simulated time, so they repeat exactly.
