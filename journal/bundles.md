@@ -55,6 +55,7 @@ The wide cluster has 12 boxes of two lanes in three zones, 96 shards and 2.2 mil
 
 **Each gains about 5% of a calm lane in two turns, and nothing in the third,** whose first run had the most hand-overs. We had expected twice that. A calm lane's time follows its turns and packets, which is how we came to look at the turns.
 Bundles should gain more in a storm, where they are five times as large and inputs wait. That was not measured alone.
+The grid at full size, whose bundles seldom have two inputs, took 14.8, 15.6 and 16.0 cores with them and 15.3, 14.6 and 16.1 without, on a machine that lost 2 to 5 cores. Inputs of 16 KiB are too large to be bundled, and were not timed.
 
 On 24 machines, with the masks, the channels and both of these, a survivor's lanes took 0.53 cores for 933,000 events in the storm's second, which is 0.57 µs for each. The earlier run had 0.70 for 650,000.
 Those were slower machines with twice the stolen time, and other changes came with ours, so this is only a direction.
@@ -63,6 +64,7 @@ Those were slower machines with twice the stolen time, and other changes came wi
 
 Half of its own time went to finding a process by its name, in two cache misses that nothing hid. It now keeps its latest eight inputs in a ring, and fetches first their places in the table and then their processes.
 Any poll, read or acknowledgement empties the ring first, so nothing leaves later or in another order.
+On the wide cluster the generator took 3.6, 3.9 and 3.8 cores in place of 3.7, 4.3 and 4.3, in turn. We had hoped for a quarter. Perhaps too few inputs come between two polls for the ring to fill, which was not looked into.
 
 ## What is left
 
@@ -70,4 +72,4 @@ Any poll, read or acknowledgement empties the ring first, so nothing leaves late
 |---|---|---|
 | A gateway, at 1 µs for an input | Three quarters of the lanes' time | No function of it has over 8%. A call has four cache lines, and making it smaller touches every rule of retries |
 | The compact form | A fifth of a lane | It is now bound by branches that cannot be predicted, about one for each event |
-| A thread for a lane's links | A third of a lane would move (reasoned) | It saves no core, and on machines that lose cores each further thread on a commit's way is another chance to stall. Lanes are now a third busy |
+| A thread for a lane's links | A third of a lane would move (reasoned) | It saves no core, and on machines that lose cores each further thread on a commit's way is another chance to stall. A lane is now busy for under a third of the storm |

@@ -31,3 +31,16 @@ Timers that are due after it may wait for the end of the 50 ms in which the last
 - A timer with no Tick just before it is on time, so a quiet program sees no change.
 - Any message or request has the Tick logged first. So a busy shard's timers are as prompt as before, and no event passes a timer that it did not pass before.
 - A copy that was just loaded knows of no short timers, so one of those can be 50 ms late once.
+
+## What it gained
+
+The same cluster ran in turn with the commit before, on another machine, which lost 2 to 5 cores to other tenants.
+
+| | All cores | Lanes | Journals | Nodes |
+|---|---|---|---|---|
+| Before | 8.3, 8.2, 8.0 | 4.9 | 1.3 | 1.3 |
+| After | 4.5, 5.2, 4.6 | 2.6 | 0.7 | 0.8 |
+
+That is only half of the trial's gain, and **the target is missed:** 768 shards would take about 19 cores in all where they took 33, and 3.3 in the nodes (scaled from 192).
+On a small cluster a shard logged 38 entries a second in place of 75, where the steps alone make 20. The rest are probably the digests that a node proposes and the gateways' probes, which each take an entry and bring a Tick along, off the common step.
+The trial held its Ticks to the step even then. That was not traced. The next thing to try is to have those wait for the step too.

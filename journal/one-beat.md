@@ -95,6 +95,9 @@ Between the closing and the release, a lane took a turn whenever a packet had co
 With 1.2 ms between turns, the lanes of [the wide cluster](bundles.md#what-each-change-gained) took 4.6, 4.5 and 4.6 cores in place of 5.6, 5.7 and 6.3. The p99 was 143, 143 and 152 ms against 139, 143 and 147, which is one step of the histogram in two of three turns.
 A lane now rests for a twelfth of the beat, and at most 2 ms.
 
+That rule then ran in turn with the commit before, on a machine that lost 2 to 5 cores, and more of them in its own runs in two of the three turns. Lanes took 4.8, 5.4 and 5.4 cores in place of 5.0, 6.3 and 6.3.
+The p50 was 229, 176 and 164 ms against 385, 143 and 125, so **it may lengthen the wait on robbed machines.** On 24 machines the next run had a calm p50 of 123 ms and a p99 of 168, where the one before had 115 and 172 or more. Other changes came with it.
+
 ## Wrong guesses
 
 - *That the beat was the main cause of the wait.* On the wide cluster it was BBR. The first long beat was slower than the old one, because it made the bursts larger. An earlier trial had found no difference between BBR and Reno, on links with no delay.
