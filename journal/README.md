@@ -115,6 +115,8 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [An input reaches its handler whole, or is refused](inputs-arrive-whole.md)
 - [TypeScript's objects have a real identity](shared-objects.md)
 - [One scheduler in place of the rules for slow handlers](one-scheduler.md)
+- [Idempotency keys lie on disk, and follow their processes](idempotency-keys.md)
+- [A process that has ended is buried](ended-processes.md)
 - [Steering handlers that wait](waiting-handlers.md)
 
 ## Deploys
@@ -169,6 +171,9 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Handshakes in a crowd](handshakes-in-a-crowd.md)
 - [A Java client, and one suite for four libraries](java-and-conformance.md)
 - [Avro, and topics that grow](avro.md)
+- [Queries that run in the shards](queries.md)
+- [Single sign-on](single-sign-on.md)
+- [Kubernetes](kubernetes.md)
 
 ## Speed and scale
 
@@ -208,6 +213,11 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [One beat between distant zones](one-beat.md)
 - [What an input costs outside the nodes](cost-of-an-input.md)
 - [Memory that a storm touches for the first time](fresh-memory.md)
+- [The cluster's shape at full size](the-clusters-shape.md)
+- [Bundles, and what else made a lane cheaper](bundles.md)
+- [Fetching in bursts, and settling at once](fetching-in-bursts.md)
+- [A shard that has only timers](idle-shards.md)
+- [Slow commits must cost their own time, and no throughput](slow-commits.md)
 
 ## Checking
 
@@ -731,6 +741,9 @@ Most went with a mechanism that is listed above. These have an entry of their ow
 - [After `recover`, one plain id stands for two records](bugs/recovered-tail-keeps-its-plain-ids.md)
 - [A reader with an id of the cluster's twin skips a backlog](bugs/twin-id-skips-a-backlog.md)
 - [Plain ids fall when an operator returns to a majority that was wrongly named as gone](bugs/ids-fall-in-a-kept-majority.md)
+- [Acknowledgements waited for copies that waited for dead boxes](bugs/copies-wait-for-the-dead.md)
+- [A primary that led again while loading logged an entry's records as empty](bugs/stale-transcripts-after-a-cut.md)
+- [A copy that acknowledgements waited for was outrun by the log](bugs/awaited-copy-is-outrun.md)
 
 ## What no system can do
 

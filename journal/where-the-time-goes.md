@@ -3,8 +3,8 @@
 **The question.** When a site dies in a storm among 41 million processes, how long does an ordinary reading wait, and for what?
 One machine cannot answer it: its links cost nothing, its boxes are short of cores together, and it has no room for the real rate.
 
-**The answer.** The limit is 0.16 s, and the target 1 s. It is not met, and the machines decide more than the code does. 0.7.0 took 2.0 s on the best ones, and 14 and 20 s on the worst, where 0.6.1 had not recovered after 84 s.
-The rebuilding no longer adds a tail of its own. **What is left is the machine that loses half of its cores and still leads shards.** [The latest table](#with-pacing-room-and-one-beat) has the figures, and what to try next.
+**The answer.** The limit is 0.16 s, and the target 1 s. In the last six runs of 0.7.0 the longest wait was **0.65 to 1.33 s,** and three of them met the target. On the machines of the last three, 0.6.1 took 12.6 s and was not finished with its audit.
+The storm itself cost under 1 s in five of the six. **What is left is a stalled link in the calm, and a robbed box that takes shards over.** [The latest table](#with-cheaper-lanes-and-named-heirs) has the figures, and what to try next.
 
 ## Method
 
@@ -125,11 +125,57 @@ From cce4b9c7 on, the lanes' bytes include frames that are passed on within a bo
    The slow member was still complete, so that copy was paced. A primary now [says when its acknowledgements wait](pacing-repair.md#a-copy-that-would-replace-a-slow-member). That has run only in the simulator.
 5. **Calm hand-overs did not fall.** A cluster on the third set that had no load at all made 331 in 66 s.
 
-**What stands in the way,** in the order to try:
+**What stood in the way then,** in the order in which we meant to try it:
 
 1. A box at a tenth of its capacity must lose its primaries, whatever it thinks of its backups. If both are robbed too, a spare on a box with room must wake first.
 2. Sound boxes begin to wake their spares while the storm's inputs still wait on others.
 3. The lanes' cost for an event, and the hand-overs that gain nothing.
+
+## With cheaper lanes and named heirs
+
+These have [cheaper lanes](bundles.md), [a heap that is touched ahead](fresh-memory.md), [nodes that fetch in bursts](fetching-in-bursts.md), [one rule of relief](work-follows-room.md) and [brief pages for readers that move](output-streams.md#a-crowd-that-comes-back).
+[A profile of the storm](the-clusters-shape.md) chose them. They were not run one by one here, and each file has what its change gained alone.
+
+The last runs measure for 80 s, so the load goes on for 40 s after the storm and outlasts the waking of spares. They ran in this order on one set of machines, whose processors needed 1.0 µs to lead an event. *Held* keeps one survivor to four of its cores.
+
+| | 90d87aa2 | 0.6.1 | 90d87aa2, held | 90d87aa2 |
+|---|---|---|---|---|
+| **Longest wait of an ordinary reading, s** | **0.93** | **12.6** | **1.33** | **1.13** |
+| It was due at, s | 0.1 | 23.4 | -38.5 | -35.6 |
+| Slowest record of the storm, s | 0.93 | | 0.76 | 0.79 |
+| Audits | Passed | Not finished in time | Passed | Passed |
+| Before the storm: p50; p99, ms | 129; 172 | 164; 360 | 129; 184 | 127; 176 |
+| Until 90% had drained: p50; p99, ms | 311; 590 | 442; 4,194 | 287; 557 | 250; 500 |
+| Primaries are taken over, s | 0.6; 0.6; 0.6 | | 0.6; 0.7; 0.7 | 0.6; 0.7; 0.7 |
+| Inputs wait under 150 ms at primaries, s | 0; 0.8; 0.8 | | 0; 0.8; 0.8 | 0; 0.8; 1.1 |
+| Commits take under 150 ms, s | 0; 1.1; 1.1 | | 0; 1.1; 1.2 | 0; 0.9; 0.9 |
+| No copy is loading, s | 15; 21; 30 | | 17; 21; 21 | 16; 19; 20 |
+| Up to the 90%: computing; sending; disk; stolen; idle, % | 41; 21; 2; 5; 31 | 47; 24; 4; 4; 21 | 40; 21; 2; 3; 30 | 39; 22; 2; 3; 34 |
+| A calm box's cores: nodes; lanes; gateways | 0.91; 0.51; 0.22 | 1.87; 0.49; 0.18 | 0.92; 0.52; 0.17 | 0.88; 0.50; 0.17 |
+| Bytes for an event: calm; in the storm's second | 155; 81 | | 156; 85 | 151; 83 |
+| A calm box's device: MB and packets a second | 48; 7,800 | 91; 13,100 | 50; 7,500 | 48; 7,400 |
+| Copies loaded before the storm; sound boxes taken down | 0; 0 | Not counted; 2 | 0; 0 | 0; 0 |
+| New primaries in the calm 48 s | 61 | | 48 | 41 |
+| Why the last were last | The storm's slowest acknowledgement awaited a box that had lost 1.4 cores and led 14 shards | The last had lost 2.9 cores, and was taken down | Links stalled, 7 s into the load | Links stalled, 10 s into the load |
+
+Earlier that day, on two other sets of machines, all audits passed and no box was taken down:
+
+| Set | Version and load | Load after the storm, s | Longest wait, s | Before the storm: p99, ms | Stolen in the storm | Last spare awake, s |
+|---|---|---|---|---|---|---|
+| Quick | 972dc0a6 | 15 | **0.65** | 172 | 10% | 51 |
+| The same | b03520c9, before these changes | 15 | 1.66 | 172 | 3% | 20 |
+| The same | 972dc0a6, held | 15 | **1.15** | 246 | 11% | 36 |
+| Another | b863a9df | 40 | **0.79** | 168 | 6% | 24 |
+| The same | b863a9df, at twice the rate | 20 | 2.46, and it recovered in 9 GiB a box | 250 | 4% | 51 |
+
+**What stands in the way,** in the order to try:
+
+1. **A request that is lost costs over a second.** In both of the last runs that missed, links stalled for 0.3 to 0.5 s in the calm, and some devices sent almost nothing. We do not know why, though the machines' memory rose by 130 MB for just that moment.
+   The slowest input then waited 1.05 and 1.08 s for an answer, with no queue as old. That looks like the gateway's timeout of a second, but was not traced.
+2. **A robbed box still takes shards over.** The 1.15 s were behind one that had lost 2.7 cores and led twelve. No set of these runs was robbed as badly as the one that gave 20 s, so that case is not shown to be cured.
+3. **The map's verdict makes every shard claim a new term** in the midst of the storm ([work follows room](work-follows-room.md)).
+4. The kernel and the tunnel take as much of a calm box as all of Tandem's threads. Spares' snapshots are over a quarter of its bytes.
+5. Rebuilt copies: a joiner was still waiting for a snapshot up to 59 s after the loss, which is later than the load ended.
 
 ## Runs that failed
 
