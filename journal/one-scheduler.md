@@ -101,6 +101,15 @@ With 8,000 inputs a second of 18 µs, and twelve spells of slow ones, the longes
 **Pushed answers broke the bound on bystanders,** in 2 of 576 drawn cases, by 60 ms. A round cleared the debt, so the next two slow inputs ran in place, and now they came at once. So while a round has left work, a slow process's events go to its mail.
 The first form of that rule caught every event that looked slow. It starved inputs that would overtake mail, and 6 of 600 fickle seeds waited over 5 s. It also delayed a quick input that shared a slow handler. With both exempt, none of 744 drawn cases failed.
 
+**Queued inputs pushed out replies.** A batch of 1,000 slow inputs with replies of 30 to 100 kB lost 2 to 8% of them, with no fault. A producer's [room for replies](kept-replies.md) was checked only when an input was taken, and hundreds were taken before any had replied.
+
+| Option | Verdict |
+|---|---|
+| Guess from earlier replies | Reasoned. Small replies can be followed by large ones |
+| Let queued inputs overfill the room | Reasoned. Thousands may wait, and each may reply with 1 MiB |
+| Stop the mail while the room is full | Reasoned. It keeps long queues, but a dead gateway would stop the process for 15 s |
+| **Count each input ahead as a reply of 1 MiB** | Chosen. At most 8 of a series wait. Keys, and inputs that follow no unanswered one, queue as before. The 1.4 s above were not measured again |
+
 ## The long waits beside a collector
 
 The collector's node was profiled in two runs, one before and one after. It had a third of a core in the first, and a sixth in the second.

@@ -131,6 +131,28 @@ TEST_F(Scheduler, NoLargeReplyToAQueuedInputIsLost) {
     for (const std::uint64_t id : ids) EXPECT_GT(reply_in(rig.answers_to(id).back()).size(), 1'000'000);
 }
 
+TEST_F(Scheduler, QueuedInputsPushOutNoReplyThatTheGatewayMayLack) {
+    // The first replies are small, so they give no warning of the rest.
+    const auto size_of = [](std::uint64_t seq) -> std::int64_t { return seq <= 2 ? 10 : 1'000'000; };
+    const auto follow = [&](std::uint64_t seq) {
+        const std::string message = encode_message(Script{{{reply, size_of(seq)}}});
+        return rig.ask(request::Input{a, producer_id("p"), seq, message}, {.follows = true});
+    };
+    std::uint64_t next = 1;
+    for (int spell = 0; spell < 2; ++spell) {  // The second begins with the replies of the first.
+        for (int nth = 0; !is<answer::Queued>(rig.run(a, {{toil, 1000}})); ++nth) ASSERT_LT(nth, 1000);
+        const std::uint64_t first = next;
+        while (next < 30 && is<answer::Queued>(follow(next))) ++next;
+        EXPECT_GT(next, first);
+        rig.work_off();
+    }
+    rig.fail_over();
+    for (std::uint64_t seq = 1; seq < next; ++seq) {
+        const ByteView kept = reply_in(follow(seq));
+        EXPECT_TRUE(!is_sealed(kept) && std::ssize(kept) > size_of(seq)) << seq;
+    }
+}
+
 TEST_F(Scheduler, AnInputThatWouldWaitIsRefusedIfItCannotBeDecoded) {
     make_slow(a);
     EXPECT_THAT(refusal(rig.input(a, AddEven{{1}})), HasSubstr("SavedAs"));

@@ -127,6 +127,7 @@ private:
         if (is_behind_others) [[unlikely]] {
             if (!turn_.has_old_rules) shard_.waited_at.emplace(input_.process);
             if (turn_.has_old_rules || !process_->has_only_inputs_in_mail()) return answer::Busy{};
+            if (notes_.follows && may_be_full_of_replies_by_its_turn()) return answer::Busy{};
         }
         if (is_overloaded() || must_await_switch(shard_, input_)) return answer::Busy{};
         if (shard_.consumers && has_full_refusal_queue(turn_, input_.producer, notes_.owner())) return answer::Busy{};
@@ -404,6 +405,21 @@ private:
         if (notes_.follows) return answer::Busy{};
         producers.make_room(input_.producer);  // The gateway has had them all.
         return std::nullopt;
+    }
+
+    // An input in the mail runs whatever room is left, and its reply could push out one that the gateway lacks. Nothing
+    // tells how large the replies to those ahead of it will be, so each counts as the largest.
+    [[nodiscard]] bool may_be_full_of_replies_by_its_turn() const {
+        if (input_.seq == 0) return false;
+        std::uint64_t bytes = process_->ties->inputs_in_mail * limits::message_bytes;
+        const Producers& producers = process_->producers;
+        if (bytes < limits::kept_reply_bytes && producers.first_reply_from(input_.producer, 1)) {
+            constexpr std::size_t most_to_walk = 1024;  // To wait at the gateway is always safe.
+            if (producers.size() > most_to_walk) return true;
+            producers.for_each(
+                [&](ProducerId producer, std::size_t kept) { bytes += producer == input_.producer ? kept : 0; });
+        }
+        return bytes >= limits::kept_reply_bytes;
     }
 
     [[gnu::always_inline]] void use_up_number() {
