@@ -53,5 +53,5 @@ A steady event is about 2,800 instructions on each copy, and no function has an 
 | Noting the change, and settling | 190 |
 | Hashes that replays depend on | 140 |
 
-On a quiet machine whose 32 cores are half busy, a real node took 0.9 µs for those. Its profile is as flat: fetching had 13%, and waking its lane 8%. So there the nodes are bound by instructions, and the gain above shows far less.
+On a quiet machine whose 32 cores are half busy, a real node took 0.9 µs for those. Its profile is as flat: fetching had 13%, and waking its lane 8%. So there the nodes are bound by instructions, and the gain above may be none: `10-million` took its nodes 5.1 to 5.6 cores, and 5.7 to 5.9 on another machine before these changes. The two were never run in turn.
 A second, short way for plain inputs might save 200, but would write the rules of exactly-once twice.
