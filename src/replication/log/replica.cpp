@@ -200,6 +200,8 @@ void Replica::trim(LogIndex unwanted_through) {
     if (state_ == State::reading && !awaits_turn_to_read()) return;
     const Tuning& tuning = lane_.tuning;
     std::size_t most = kept_after_ == LogIndex{} ? tuning.kept_bytes : tuning.most_kept_bytes();
+    // A primary that dropped what one window could carry would outrun a member that is only far away.
+    if (ahead_ && kept_after_ != LogIndex{}) most = std::max(most, tuning.window_bytes);
     // A member that returns is served by the primary, which a spare will hardly be (journal/fresh-memory.md).
     if (state_ == State::logging && lane_.map && shard_ < lane_.map->shards.size() &&
         !lane_.plan_of(shard_).former.empty())

@@ -287,8 +287,9 @@ void Replicator::keep_what_members_lack(LogIndex held_by_all) {
     // What a dropped member lacks is not known, so all is kept from when it left until a term has it again.
     if (const ShardPlan& plan = lane_.plan_of(replica_.shard()); plan.former.empty() && plan.epoch == epoch_of(term_))
         after = std::max(after, held_by_all);
+    // While acknowledgements wait for a member, dropping what it lacks would make it begin its copy again.
     if (std::ranges::none_of(followers_, &Follower::is_owed_a_burst))
-        after = log.first_within(lane_.tuning.kept_bytes, after);
+        after = std::max(after, std::min(log.first_within(lane_.tuning.kept_bytes, after), saved_));
     replica_.keep_after(after);
 }
 
