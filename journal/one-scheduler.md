@@ -141,3 +141,9 @@ With queued inputs, the sketch and buried processes, `national_benchmark --meter
 | A process that is pressed by its own mail | It takes no inputs and timers, though it floods nobody |
 
 [Idempotency keys](idempotency-keys.md) and [ended processes and pools of clients](ended-processes.md) have files of their own.
+
+## A shard of slow inputs looked idle to the status
+
+Once slow inputs were queued and their answers pushed, no gateway asked again, so no primary pushed back. Forty slow processes then kept their clients waiting for seconds while the status said that their shard kept up, and gave its box a load of 75%.
+The gate found it. A shard now also counts as overloaded while its node is at work and makes events wait, and three quarters of a node's time count as its limit.
+In that trial one client's first input waited 7.3 s, where the slowest of that client's had waited 2.6 s before inputs were queued. That was not traced.

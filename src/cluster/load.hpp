@@ -14,6 +14,7 @@ struct LedShard {
     std::uint64_t events = 0;  // Logged since the last look.
     LogIndex done{};           // Committed and executed.
     bool pushes_back = false;  // It takes no inputs and fires no timers for now.
+    bool rations = false;      // Its node is at work, and makes slow events wait in their processes' mail.
     std::optional<std::uint64_t> ended_names_bytes;
 };
 

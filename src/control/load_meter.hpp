@@ -17,7 +17,7 @@ public:
 
     // Call it about every `interval`. `unsynced_for` is the age of the oldest write that is not yet on the disk.
     void look(const std::vector<LedShard>& led, Duration unsynced_for, Instant now);
-    // For the time since the last call. Its percentage is the disk's alone.
+    // For the time since the last call. Its percentage is only that of the disk, or of slow work.
     LoadFigures take(Instant now);
 
 private:
@@ -35,6 +35,7 @@ private:
     Instant looked_at_;
     std::optional<Instant> taken_at_;
     std::int64_t looks_ = 0;
+    std::int64_t looks_at_rationing_ = 0;
     Duration unsynced_sum_{};
 };
 

@@ -19,6 +19,13 @@ work::Role role_of(const Membership& membership) {
     return membership.primary ? work::Role::primary : work::Role::backup;
 }
 
+bool is_rationing(const Replica& replica) {
+    constexpr std::uint64_t latest_entries = 8;
+    const LogIndex put_off_in = replica.transcripts().went_by_clock();
+    return put_off_in != LogIndex{} && put_off_in + latest_entries > replica.executed() &&
+           replica.executed() < replica.log().last();
+}
+
 }  // namespace
 
 std::optional<LaneReport> Lane::take_report() {
@@ -99,6 +106,7 @@ std::vector<LedShard> Lane::look_at_led_shards() {
                        .events = membership->primary->take_event_count(),
                        .done = std::min(replica.log().committed(), replica.executed()),
                        .pushes_back = membership->primary->pushes_back(),
+                       .rations = is_rationing(replica),
                        .ended_names_bytes = membership->ended_names_bytes});
     }
     return led;
