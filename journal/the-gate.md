@@ -208,3 +208,8 @@ Still open: cluster tests share one disk, whose stalls can fail a test that has 
 
 The first whole run after these changes took 23:32 at 8e0a7293, with half of the objects and none of the linter's verdicts cached. The pool took 10:39 and the cluster tests 12:52, and no test failed.
 **The aim of 15 minutes is missed:** the cluster tests alone leave two minutes for everything else.
+
+## A proxy that dropped the timeline
+
+`KafkaLateRefusals.AreReportedWhileAnotherProcessHoldsUpThePartition` failed once in the gate, and hung in two of three runs beside it. The test's proxy sent every position with an empty `Tandem-Timeline`, which a box takes only for a position that begins at zero.
+So the bridge was rightly refused at its second store, and exited. The test had passed whenever it was over by then. The proxy now sends the cluster's timeline, and no assertion has changed.

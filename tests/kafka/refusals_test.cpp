@@ -20,12 +20,15 @@ const ServiceResponse no_outcome{200, "{\"status\":\"unknown\"}\n"};
 ServiceResponse pass_on(const ServiceRequest& request, const ClusterFile& cluster) {
     rest::Request passed{.target = request.target, .body = request.body};
     if (!request.body.empty()) passed.method = "PUT";
-    passed.headers["Tandem-Timeline"] = "";  // Headers are not passed on, and no cluster here goes back.
+    rest::Client client(cluster, patience);
+    // Headers are not passed on, and no cluster here goes back.
+    if (passed.method == "PUT" && request.target.ends_with("/position"))
+        passed.headers["Tandem-Timeline"] = client.call({.target = request.target}).headers["tandem-timeline"];
     if (request.target == "/v1/inputs" || request.target.ends_with("/ack")) passed.method = "POST";
     if (request.target == "/v1/inputs") {
         passed.headers["Accept"] = "application/x-ndjson;replies=immediate";
     }
-    rest::Response response = rest::Client(cluster, patience).call(passed);
+    rest::Response response = client.call(passed);
     return {static_cast<int>(response.status), response.body,
             "Content-Type: " + response.headers["content-type"] + "\r\n"};
 }
