@@ -181,7 +181,9 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [The baseline, and what changed since](baseline.md)
 - [The figures of 0.2.0 to 0.4.0](figures-before-0.5.0.md)
 - [The figures of 0.5.0, and of 0.6.0 in the making](figures-before-0.6.0.md)
+- [The figures of 0.6.0](figures-of-0.6.0.md)
 - [Measuring 0.6.0 on one machine](measuring-0.6.0.md)
+- [Measuring 0.7.0 beside 0.6.1 and the peers](measuring-0.7.0.md)
 - [Paying for the fourth member](the-fourth-members-cost.md)
 - [The first long runs with four members](first-long-runs.md)
 - [Five million messages a second](five-million.md)
@@ -210,7 +212,10 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [A benchmark with the trouble of real machines](rough-machines.md)
 - [A compact form for entries and frames](compact-form.md)
 - [A small process runs in its record](flat-records.md)
+- [A quiet process's record is folded](folded-records.md)
+- [What spares' snapshots cost the links](spares-snapshots.md)
 - [One beat between distant zones](one-beat.md)
+- [A primary renews its term without a pause](renewing-a-term.md)
 - [What an input costs outside the nodes](cost-of-an-input.md)
 - [Memory that a storm touches for the first time](fresh-memory.md)
 - [The cluster's shape at full size](the-clusters-shape.md)
@@ -241,9 +246,13 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Checking the fixes of 0.6.1](checking-the-fixes-of-0.6.1.md)
 - [What 0.6.1 gives back of the promises](promises-of-0.6.1.md)
 - [Checking the changes and the changed tests of 0.7.0](checking-the-changed-tests-of-0.7.0.md)
+- [The known issues that had no test](known-issues-of-0.7.0.md)
 
 ## Bugs that 0.5.1 fixes
 
+- [A replaced box that returns deletes the last copy of a shard](bugs/returning-box-drops-the-last-copy.md)
+- [The Kafka bridges beside another cluster, another history or another module](bugs/kafka-beside-other-histories.md)
+- [A primary gave up a sound copy on a backup's outdated word](bugs/stale-word-of-a-backup.md)
 - [A `recover` that failed kept the cluster from its etcd](bugs/failed-recover-fences.md)
 - [A backup could succeed and never be restored](bugs/backup-that-cannot-be-restored.md)
 - [A batch's line was applied ahead of the one before it, or after a `reused`](bugs/batch-out-of-order.md)
@@ -721,6 +730,7 @@ An entry says so if a part of its bug is still open.
 
 Most went with a mechanism that is listed above. These have an entry of their own:
 
+- [Shared objects differed from Node's, and deploys changed what had been done to them](bugs/shared-objects-under-test.md)
 - [A Record's keys came back in an order that nobody had written](bugs/record-order.md)
 - [A lost change went unnoticed if the stored copy had changed too](bugs/alias-after-another-change.md)
 - [`jobs.indexOf(job)` removed another client's job](bugs/copies-compared-by-identity.md)
@@ -732,6 +742,7 @@ Most went with a mechanism that is listed above. These have an entry of their ow
 - [`kafka out` moved keys to partitions that were added long after its flag](bugs/kafka-out-uses-later-partitions-unasked.md)
 - [Seven boxes that got SIGTERM together exited undrained](bugs/scale-down-skips-the-drain.md)
 - [Four things that changed unnoticed](bugs/surroundings-that-change.md)
+- [A timer that was called off fired after a restore](bugs/cancelled-timer-fires-after-a-restore.md)
 - [Four things that branches and guarded erasures forgot](bugs/what-restores-forgot.md)
 - [An erased process returns from an earlier backup](bugs/erased-process-in-an-earlier-copy.md)
 - [An input that throws amid slow ones stops its shard for over five seconds](bugs/throw-amid-slow-inputs.md)
@@ -744,6 +755,8 @@ Most went with a mechanism that is listed above. These have an entry of their ow
 - [Acknowledgements waited for copies that waited for dead boxes](bugs/copies-wait-for-the-dead.md)
 - [A primary that led again while loading logged an entry's records as empty](bugs/stale-transcripts-after-a-cut.md)
 - [A copy that acknowledgements waited for was outrun by the log](bugs/awaited-copy-is-outrun.md)
+- [Copies differ after beginning from different snapshots of 0.4.0](bugs/copies-differ-after-snapshots-of-0-4.md)
+- [An input got an answer that was meant for a gateway's earlier run](bugs/answer-of-an-earlier-run.md)
 
 ## What no system can do
 
@@ -762,8 +775,8 @@ The README has [the whole list](../README.md#known-issues). These have an entry 
 - [A crash beside two silent boxes of five ends etcd's quorum](bugs/crash-beside-two-silent-boxes.md)
 - [A few seeds with shrunken bounds wait over 5 s](bugs/slow-seeds-of-0.6.0.md)
 - [A large state that was read is taken back if its handler is not deterministic](bugs/read-state-is-taken-back.md)
+- [Nothing discards a message that came before its receive](bugs/kept-message-stays.md)
 - [A package that fills a cache parks its process](bugs/package-fills-a-cache.md)
 - [After an outage of an operator's etcd, four boxes wait for a dead one](bugs/etcd-outage-needs-a-dead-box.md)
-- [Copies differ after beginning from different snapshots of 0.4.0](bugs/copies-differ-after-snapshots-of-0-4.md)
 - [Asks with one name timed out at a sound service](bugs/asks-with-one-name-back-off.md)
 - [Seven new seeds failed just before 0.6.1](bugs/failed-seeds-of-0.6.1.md)

@@ -149,3 +149,45 @@ Two more were undone after this reading. `Room.LittleMoves*` had been deleted, t
 
 Each asserts something. Those of sign-on depend on the machine's speed: four in `sign_on_test.cpp`, and those in `sign_on.test.ts`, must do several steps before a real token expires after 6 or 8 s.
 `SignOn.AnOutageStopsNoToken*` has the most to do, since it also waits for the map to spread in that time. The new bounds on time in `LateStorm` and `RepairPace` are in simulated time, so they repeat exactly.
+
+## From `8ff6702e` to `958f7331`
+
+A model that wrote none of them read every change to an existing test, rig or Promela model, with the commits' messages. Nothing was built or run.
+No existing test that passed has a looser limit, a lighter load or another seed. Four changes cover less.
+
+### Narrower
+
+| Test | What is no longer shown |
+|---|---|
+| `SnapshotsOf04`, formerly a `KnownBug` | It demanded one state from every snapshot, straight after the migration. It now demands that of each box's newest, after `tandem upgrade`, with an alert and the right totals. So it asserts a repair: copies still differ until the upgrade, and older snapshots are not compared |
+| `Scheduler.AScanDoesNotTakeAQueuedInput*` | Both copies are now loaded from snapshots first. That adds the case of a bug, but replaces the plain one |
+| The recorded logs' `Transcriber` | An entry in which the primary put work off by its clock now follows its logged transcript, so its records and replies are adopted, and not made anew. No replay could work out what was put off. All other entries run as before |
+| `KnownBugRebound` | The bound is the same, on seeds 1 to 16 in place of seed 4, so a fix must do more. But seed 4 now meets it, and no ordinary test holds it to that. The test stops at its first failing seed |
+
+### As strict
+
+| Test | Verdict |
+|---|---|
+| `KafkaLostTail.IsNoticedThoughItWasRefilledAndDeleted`, formerly a `KnownBug` | Stricter. It demands the refusal and its words, and exact counts before and after `--accept-gap` |
+| `NarrowerPlace.*`, formerly a `KnownBug` | A sound refusal in place of a wrong value. Both ways out end in the old assertion, and a third test shows a deploy that is not refused |
+| `Room.ADeadBoxsBusyPrimaries*` | Only moved into a fixture. A new sibling demands both shards back within 5 s, but with a window of 32 KiB, at any one look, and with no bound on waits |
+| `SavedFolders`, `FlatRecords`, `Rebound`, `ACutBetweenSites`, `Toilers`, the pods' `life`, the manual's examples | The same demands. They gain a case or a step, or follow a name |
+| The simulator's seeds | Only those from a billion on have dials, so the fixed ones draw what they did |
+| The Promela models | `RENEWALS` is 0 in every earlier check, which leaves its steps as they were. Renewals have three checks and four planted bugs |
+
+### New tests
+
+None was found that cannot fail. Three prove less than they seem to.
+
+- `EarlierRuns.*` delivers an answer only if two runs' ids overlap, so a passing run delivers none. It tests the spread of `first_request_id`.
+- `KnownBugThirdMember.*` asserts nothing if none of its 100 seeds crowds a site. It would then pass, and look like a fix.
+- The dials' checker was loosened to accept a forgotten reply after 15 s. It also accepts a `Duplicate` with no reply.
+
+### The README's known issues
+
+Every test that a row names exists, and every `KnownBug` suite is named by a row but one. `KnownBugLossyBox.*` is not, though the row of `KnownBugFullWindows.*` states its effect.
+
+## The last check of the promises
+
+A model that wrote none of the code ran two storms on five boxes at d4ddf7aa, with about 57,000 inputs, and checked their records. The faults were kills, a pause of 15 s, wiped, old and damaged disks, blackouts, cuts, splits and deploys. It found nothing new.
+It covered promises 1 to 4, 6, 8, 9 and 12 to 18, and 11 for tables. It left out 5 and 10, and only recorded the waits for 7, of which the longest was 4.1 s. A roll from 0.6.1 and back under load passed on that commit too.

@@ -94,3 +94,9 @@ type for its defaults, so such a module does not build. The tests use a set's co
 
 **What is left.** A copy that still has an unloadable state in memory runs its events, so the verdict goes against a joiner
 that cannot, once for each such event. Testing every state by loading it would double the cost of a snapshot.
+
+**A loop on a machine with no free core.** Under sanitizers on a crowded machine, `BadLoading.DoesNotKeepAJoinerFromLoadingTheShard` once waited 6.7 s. Its three copies' nodes ended 2.4 and 4.3 s apart, so we guessed that they had looped in turn.
+They most likely looped at once. That run was so slow that the culprit had been quiet for 10 s, and every copy then tries to load its state before it may rest. The wait began at about that moment, and ended with the first node.
+We repeated it with a pause of 24 s in the test. With free cores, two copies ended within 0.13 s of each other and a third box a second later, and the wait was 1.5 s. On two cores shared with eight busy loops, three ended within 1.5 s of each other, and the wait was 20.7 s.
+
+So the wait is the time that one second of CPU takes there. A limit on the wall clock would take a starved node for a looping one. Copies could try such a load at different times, and the first to die could warn the others, but that needs a new frame. Nothing was changed.

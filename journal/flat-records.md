@@ -130,6 +130,8 @@ A grid of 1,500 states of 256 KiB on five boxes took its nodes 0.26 to 0.28 core
 
 ## What it costs
 
+[Folding](folded-records.md) later gave most of this memory back.
+
 **A quiet meter of 100 bytes takes 478 bytes on each copy, where it took 324 to 343.** The record is 192, the object 128 and its vector 80, and the index, the second copy of the name, the home and the rank are 58. So the target of no more memory for a meter is missed.
 It is the price of objects: even the experiment's 351 bytes were more than resting took. A node that is short of memory packs quiet processes as before, and `memory_bytes` chooses that.
 Saving a meter takes about 600 ns, where copying its resting record took 350. Loading one takes 1,200 to 1,350 ns, down from 1,500 to 1,700, so a copy of 213,000 takes 0.27 core-seconds before its replay.

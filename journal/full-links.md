@@ -63,6 +63,9 @@ The floor for `Rebound` is set by its fullest card, which has 4.3 MB a second to
 
 **What is left is mostly moves:** 24 to 67 hand-overs in those seconds, with boxes swinging between no primaries and eight. A box whose card is full of its own traffic counts as slowed. Remembering for 4 or 20 times as long that its partners were late too did not help.
 
+With later changes to relief, 24 seeds took 8.1 s on average and 11 at most, with 13 hand-overs. With moves for room switched off they took 7.4 and 9, so the moves now cost under a second.
+The one seed of `KnownBugRebound` had come to pass by luck, and the test now has sixteen.
+
 On real links, under a load average of 60 to 100, the burst of 80 MB then cost a light client 0.7, 0.8 and 1.5 s, and a box's return 1.6 s. No sound box was taken down.
 An earlier run of the return, with [the first rule for early credit](slow-commits.md), waited 3.8 s and took two down.
 

@@ -25,10 +25,30 @@ If the log is cut between the two, the position is sound, and new records are st
 Kafka loses only the end of a log, so if that record is there, all before it are. If no record is there, it was compacted away or lost, and the stored epoch decides: the library asks the leader where that epoch ended.
 A running bridge ends a batch where the epoch changes, and looks for the record then.
 
-A cut is not ordered with what a client has seen, so a backup can have an input and lack the mark before it. A loss of exactly those records in Kafka, together with a restore from that backup, would go unseen.
-So would a loss whose offsets Kafka has refilled and then deleted, all while no bridge ran.
-
 The bridge stops, and does not renumber. Going on by itself needs the offset at which the logs part, which the library gives only within an error's text, and a decision about records between the position and that offset, which is the operator's.
+
+## A mark that a backup lacks
+
+A cut is not ordered with what a client has seen, so a backup can have an input and lack the mark before it. A recovery can do the same. If Kafka also lost those records, the new ones at their offsets were skipped.
+
+| Option | Verdict |
+|---|---|
+| List the producer's numbers after each change of timeline | Reasoned. Every blackout changes the timeline, and the listing walks all processes for each partition |
+| Reserve offsets ahead in a position | Reasoned. Any new leader within the reserve would stop a restored bridge for nothing |
+| **Each shard keeps the highest number that it has taken from a producer with a position** | Chosen. It lies in the same state as the inputs, so nothing can part the two. `GET` of the position gives it as `furthest` |
+
+Such a record has no digest, so the epoch alone decides. The epoch therefore became a position, which every shard has before any record of that epoch is sent. It changes only with the leader, so that costs little.
+A shard notes numbers only once it has the producer's position, or any sender could fill the table. Until then the bridge gives its landmark to every shard.
+
+## A landmark that has expired
+
+Kafka lost a tail, refilled it and deleted it, all while no bridge ran, and the next bridge saw no gap. Kafka forgets the epochs of deleted offsets, so this looks just like a sound log whose leader changed and whose records expired.
+Nothing can be delivered in either case, but the first is a gap, which must be told. So the bridge stops and asks for `--accept-gap` when the oldest offset has a later epoch than the last one under which a bridge saw the landmark.
+
+That rule alone would stop the bridge of every quiet partition at a broker's restart, and people would give `--accept-gap` for good. So an idle reader looks at its partition's ends every 5 s. It raises the epoch when the landmark has outlasted a leader, and notes when the landmark has expired.
+A needless stop then takes both an expiry and a new leader with no look between them.
+
+Two things are trusted. Offsets that a bridge has seen deleted do not come back, fill up to exactly the same offset and go again between two looks. And the first start after 0.6.1, which stored no epoch, takes an expired landmark for sound.
 
 ## Markers
 

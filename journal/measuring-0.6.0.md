@@ -2,7 +2,7 @@
 
 ## Problem
 
-The performance page cited twelve commits, and its comparison with 0.5.1 came from a noisy host. [It](../docs/performance.md) now gives 5022177, and `bench/survey.py` names its rows, so that the page and a later run cannot differ in their flags.
+The performance page cited twelve commits, and its comparison with 0.5.1 came from a noisy host. [It](figures-of-0.6.0.md) then gave 5022177, and `bench/survey.py` names its rows, so that the page and a later run cannot differ in their flags.
 
 ## Choices
 

@@ -93,7 +93,7 @@ only takes behaviour away, so the runs that had passed were not repeated.
 
 ## Planted bugs
 
-`model/planted_bugs.pml` lists 31 wrong readings. A test passes only if Spin reports the assertion that its bug
+`model/planted_bugs.pml` lists 38 wrong readings, of which four are about [renewals](renewing-a-term.md). A test passes only if Spin reports the assertion that its bug
 should break. To read a counterexample, add `-DSORTED=0` to that test's command, and replay the trail with `spin -t -p`
 and the same definitions.
 

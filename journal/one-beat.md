@@ -73,6 +73,20 @@ Its gain is on the device. On 24 machines, together with the next change, a box'
 That was one run, on slower machines, with a calm p99 of 287 ms. The device sent 44 MB a second, which is about 147 bytes for an event, and 89 in the storm. **So the targets of 7,000 packets, 150 ms, and 100 and 75 bytes are all still missed.**
 The lanes' counters at first included what was handed on, and showed 40 bytes too many. They now count only what leaves the box.
 
+### An answer that is lost on another lane's link
+
+Two of three runs on 24 machines missed the second in the calm, where links stalled for 0.3 to 0.5 s and one input then waited 1.05 s. Our first guess was a request that a take-over had dropped. The cause was the shared packets.
+A connection that is stuck for 0.2 s is replaced, and loses what it held. Each end then tells its own gateway to send again. But an answer from lane 1 to another box's lane 0 now crosses the link between the two lanes 1, so the gateway that awaited it was never told.
+The simulator could not show that, since it broke all the links between two boxes together. It can now replace one.
+
+We first built a new frame to tell those gateways. It was dropped, since the announcement of a primary says the same for just the right shards, and also mends a route if the word of a take-over was lost.
+So a lane that loses a connection announces its primaries to every lane whose frames that carried.
+
+Its own primaries also send their letters again, which otherwise waited for a probe.
+
+`Hiccups.OfOneConnection*` fails without the announcement. Six real boxes on one machine had four connections reset in each run. While that machine was calm, the slowest acknowledgement took 1,095 ms before and 170 ms after, in one run each.
+While it was crowded, the runs gave 1,132 and 1,126 ms before, and 359, 942 and 1,692 after, which shows nothing. The gain of sending letters again was not measured alone. The 24 machines' kernel cannot reset a connection, so this was not provoked there.
+
 ## Busy clients
 
 A C++ client that polls without a pause, and has 32 inputs under way, now holds further ones for a sixth of its answers' time, and at most 8 ms. On the wide cluster, in turn and twice each, the generator took 3.4 and 3.5 cores in place of 3.8.

@@ -146,4 +146,4 @@ With queued inputs, the sketch and buried processes, `national_benchmark --meter
 
 Once slow inputs were queued and their answers pushed, no gateway asked again, so no primary pushed back. Forty slow processes then kept their clients waiting for seconds while the status said that their shard kept up, and gave its box a load of 75%.
 The gate found it. A shard now also counts as overloaded while its node is at work and makes events wait, and three quarters of a node's time count as its limit.
-In that trial one client's first input waited 7.3 s, where the slowest of that client's had waited 2.6 s before inputs were queued. That was not traced.
+In that trial one client's first input waited 7.3 s, where the slowest of that client's had waited 2.6 s before inputs were queued. [The cause](known-issues-of-0.7.0.md#forty-slow-processes) was that the clients used the same keys.

@@ -24,6 +24,21 @@ Backups give way across nodes only while under an eighth of the cores are idle a
 It is the bytes that its node has not run, times what a byte has lately cost there. A backup is behind at 500 ms of that. The estimate is blind to a short Tick that runs many timers, so it is also behind if its node is silent for 500 ms, or an entry is 1.5 s old.
 So a take-over finds at most about 3 s of log unrun: 1.5 s borrowed and 1.5 s late. That is the hard bound, and the usual case is far below it.
 
+### A backup on a robbed box
+
+We had blamed the waits of 14 and 20 s on 24 machines on robbed boxes that led shards. Then we made that case at will: a thread of real-time priority on each core took 50% of one survivor and 65% of its partner in the third site.
+The longest wait was 10.8 s, and none of the slowest readings was for a robbed primary. They waited at two sound ones, beside three or four idle cores. After the site's loss each had one live backup, on the box that had lost most, and held its inputs to keep that backup within its bound.
+So readings waited 10 s, to keep a take-over under 5 s that would have been the shard's third fault.
+
+| Option | Verdict |
+|---|---|
+| Wake that shard's spare at once | Reasoned. A spare on the robbed box took 34 s to wake, and the others were slow too |
+| Drop the bound whenever a member is lost | Reasoned. Under even overload, backups would then starve without end |
+| **A backup does not count if its box is slowed, to under two thirds of the primary's capacity** | Chosen. The bound is given up only where each other live copy is dead or failing |
+
+The same machines and thieves then gave **1.85 s**, in one run each. The robbed box's backups fell up to 12.7 s behind, in place of 9.6. That is the price: if such a shard's primary dies too, it pauses until a backup has replayed that, or a spare has loaded.
+In the simulator, `Room.ASoundPrimaryTakesInputs*` waits 0.45 to 0.48 s on five seeds, and 0.9 to 1.9 s without the rule.
+
 ## Measured
 
 These are the simulator's times, for five boxes of one core and three nodes. A storm's size is the time that the primaries alone need, so three copies need three times as long.

@@ -5,7 +5,7 @@ A copy aimed at 400 MB/s on links that carry 150, came from the primary, and was
 
 ## The decision
 
-Each lane has one `Leeway`, with a rate for sending chunks, one for fetching them and one for replaying. Its only input is whether the lane is pressed. [The architecture](../docs/architecture.md#repair) has its figures.
+Each lane has one `Leeway`, with a rate for sending chunks, one for fetching them and one for replaying. Its only input is whether the lane is pressed. [`leeway.cpp`](../src/replication/repair/leeway.cpp) has its figures.
 It replaces a window for checkpoints, a rule for a pressed lane's pieces, and three separate tests of pressure. A source holds fetches back in their order, and answers a probe with "not yet", so no frame changed and 0.6.1 can fetch from it.
 
 A new member also fetches from a backup, and only once its lane's spares have woken. One spare reads its disk while another replays.
@@ -74,6 +74,35 @@ About 100 of a record's 238 bytes are random, so no coder leaves much under 43%.
 
 Sending them half as often would put the 15 s out of reach on every box, and a shard's 5 s at risk on a short one. So the period stays. One waste is gone: each copy's snapshot falls due at its own times, and a new primary took that to mean that the spares' fresh ones were due too.
 Now only those from the first half of that stretch are. Its gain was not measured.
+
+## Why the last spares and joiners are late
+
+These are the counters of one run on 24 machines, in which fourteen survivors had woken their spares by 20 s and one by 22 s. The last had lost over half of its cores, and was not done after 64 s.
+
+| A survivor that woke twelve spares | Quick and sound | Slower | Lost 2 cores | Lost 4 cores |
+|---|---|---|---|---|
+| Its first load began, s | 2 | 2 | 6 | 16 |
+| It read its journal meanwhile, MB/s | | | 39 | 23 |
+| It replayed, in cores at most | 1.5 | 1.4 | 1.3 | 0.95 |
+| Core-seconds of replay; of loading | 4.7; 5.0 | 13.1; 5.4 | | |
+| All were awake, s | 8 | 19 | 22 | Not by 64 |
+
+1. **A robbed box reads its journal at the least rate.** Its disk took 0.7 ms for a write. But `DiskSlack` times a write by the clock, so we take it that a writer without a core passes for a slow disk.
+   The floor of 16 MB/s for a lane, less its spares' snapshots, is what it read. Lifting that would give the same box more to do while commits wait for it, and only real machines could show the balance. It was left.
+2. **A sound box is bounded by its work,** of 10 to 19 core-seconds, while two cores or so stay idle. That run's longest wait, of 0.66 s, already fell among the wakes, so they were not hurried.
+3. **The joiners that waited for a minute were the robbed box's.** A new member fetches only once its lane's spares have woken. Each such joiner also takes one of the two turns that the coordinator allows its shard's primary,
+   though it fetches from a backup. That would explain why three other boxes still lacked copies after 64 s, when most had all theirs by 40 s.
+
+The branch `more-joiners-at-once` drops the primary's turns, since both ends of a copy now keep to their leeway. In the simulator, twelve boxes lost a site. These are means of four seeds:
+
+| | As it is | Without the primary's turns |
+|---|---|---|
+| Every shard has four complete members, s after the loss | 26 | 20 |
+| Waits meanwhile: p99; longest, ms | 47; 120 | 68; 157 |
+| With one box robbed of 65%: s | 29 | 25 |
+| Waits meanwhile | 82; 334 | 106; 289 |
+
+It buys time at risk with readings' waits, and has not run on real machines, so it is not merged.
 
 ## What is left
 

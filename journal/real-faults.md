@@ -347,7 +347,7 @@ every walker had taken an input. So [that is still open](#two-new-scenarios).
 | `lossy_box` | **It was looser than its description**: one or two failovers of any box would do. Since `b7c7a20`, as played above, it demands that the lossy box alone goes, once, and is still out after 30 s, and that 3% loss on every link takes none out |
 
 The rules never start fewer than five boxes, and never add one. So a change that is confirmed from two disks, a repeated `box add` and the pacing of
-recoveries are left to `tests/simulation` and `tests/cluster`. Nor does any rule check [how soon](../docs/failures.md#when-a-box-is-taken-down) a box is taken down.
+recoveries are left to `tests/simulation` and `tests/cluster`. Nor does any rule check [how soon](../docs/detection.md#when-a-box-is-taken-down) a box is taken down.
 
 ### Earlier runs, at `dd83edb`
 

@@ -23,6 +23,9 @@ Each of those moves made more boxes slow. The machines lost cores to other tenan
 | A silent box whose shards could lose yet another member gets 0.5 s before its verdict, unless its links are reset or its whole zone is silent | `Diagnosis::may_only_stall` |
 | A lane that is often late itself, or on over two thirds of its links, hands its shards over in order | `PeerWatch::is_strained` |
 
+A lane also remembers its own stalls. At first it did not, so the box that had stalled was the only one that knew of no stall, and it deposed the next box that did. That failed `Hiccups.AfterTheFirstCostNoTakeOverAndNoLoad` on 3 of 80 runs.
+A lane cannot tell its box's stall from a long turn of its own, so after either it waits up to twice as long to replace one dead box. That was not measured on real machines.
+
 The last rule is needed because wrong suspicions had been the only relief of a box with full links.
 
 ## Measured

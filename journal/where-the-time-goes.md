@@ -168,7 +168,7 @@ Earlier that day, on two other sets of machines, all audits passed and no box wa
 | Another | b863a9df | 40 | **0.79** | 168 | 6% | 24 |
 | The same | b863a9df, at twice the rate | 20 | 2.46, and it recovered in 9 GiB a box | 250 | 4% | 51 |
 
-**What stands in the way,** in the order to try:
+**What stood in the way then,** in the order in which we meant to try it:
 
 1. **A request that is lost costs over a second.** In both of the last runs that missed, links stalled for 0.3 to 0.5 s in the calm, and some devices sent almost nothing. We do not know why, though the machines' memory rose by 130 MB for just that moment.
    The slowest input then waited 1.05 and 1.08 s for an answer, with no queue as old. That looks like the gateway's timeout of a second, but was not traced.
@@ -176,6 +176,61 @@ Earlier that day, on two other sets of machines, all audits passed and no box wa
 3. **The map's verdict makes every shard claim a new term** in the midst of the storm ([work follows room](work-follows-room.md)).
 4. The kernel and the tunnel take as much of a calm box as all of Tandem's threads. Spares' snapshots are over a quarter of its bytes.
 5. Rebuilt copies: a joiner was still waiting for a snapshot up to 59 s after the loss, which is later than the load ended.
+
+## The release's runs
+
+The questions were whether a robbed machine still costs 20 s, and where the rows with more data, less load and fewer machines break. Since the last table, [lost answers are sent again](one-beat.md#an-answer-that-is-lost-on-another-lanes-link),
+[a primary keeps committing while it renews its term](renewing-a-term.md), and [records fold](folded-records.md). No machine was replaced, and no run was repeated.
+
+The second set of machines was the most robbed that we have met. Other tenants took 19 to 25% of it, and over four cores of some boxes. These ran on it in this order:
+
+| | 98001141 | 0.6.1 | 98001141, held | 98001141 |
+|---|---|---|---|---|
+| **Longest wait of an ordinary reading, s** | **1.08** | **Over 95** | **3.55** | **1.67** |
+| The limit, s | 0.17 | | 0.16 | 0.17 |
+| Audits | Passed | Not reached in time | Passed | Passed |
+| Before the storm: p50; p99, ms | 160; 262 | 303; 7,995 | 176; 344 | 188; 328 |
+| Until 90% had drained: p50; p99, ms | 360; 688 | 3,408; 41,943 | 352; 1,507 | 385; 1,016 |
+| Primaries are taken over, s | 0.6; 0.6; 0.6 | | 0.6; 0.9; 1.3 | 0.6; 0.7; 0.7 |
+| Inputs wait under 150 ms at primaries, s | 0; 0.7; 0.9 | | 0; 3.8; 4.2 | 0; 1.5; 1.6 |
+| Commits take under 150 ms, s | 0; 2.2; 4.9 | | 1.2; 3.2; 3.9 | 1.2; 1.4; 1.5 |
+| No copy is loading, s | 18; 55; not by 64 | | 13; 51; not by 64 | 20; not by 64 |
+| Up to the 90%: computing; sending; disk; stolen; idle, % | 39; 17; 2; 17; 26 | 53; 16; 3; 17; 11 | 35; 12; 3; 21; 26 | 40; 16; 2; 17; 25 |
+| A calm box's cores: nodes; lanes; gateways | 1.06; 0.46; 0.21 | 2.20; 0.42; 0.27 | 1.15; 0.44; 0.18 | 1.22; 0.46; 0.19 |
+| Bytes for an event: calm; in the storm's second | 158; 78 | | 139; 85 | 143; 81 |
+| A calm box's device: MB and packets a second | 49; 7,200 | 80; 10,300 | 44; 7,100 | 46; 7,100 |
+| In the calm 48 s: spares that were called and woke; hand-overs | 101; 173 | | 169; 198 | 141; 164 |
+| Times that a sound box was taken down | 1, after the load | 12 | 4, one box, before the storm | 0 |
+| Why the last were last | A box stalled for 0.8 s in the calm. The storm's slowest record took 0.94 s | It never recovered | The held box also lost 1.6 cores, had none idle, and led nine shards. Its partners were robbed too | The box had lost 3.3 cores, and led four |
+
+The other runs were one each. *Thieves* are threads of real-time priority that took 50% of one survivor and 65% of another.
+
+| Set | Version and load | Longest wait, s | Before the storm: p99, ms | Times that a sound box was taken down | Audits |
+|---|---|---|---|---|---|
+| First, with 10% stolen | 916c332c | **0.66** | 254 | 0 | Passed |
+| The same | 916c332c, with thieves | 10.8 | 270 | 1 | Passed |
+| The same | 916c332c, with 2 KiB for a meter, in 192 shards | 23.6, in 30.5 GiB a box | 344 | 7 | Not reached in time |
+| The same | 7a1e660a's code, with thieves | **1.85** | 336 | 2, and the load counted 9 take-downs in all | Passed |
+| Second | 98001141, at half the rate | 1.52 | 201 | 0 | Passed |
+| The same | 98001141, with 2 KiB for a meter, in 384 shards | 1.77 | 270 to 418, by the load's parts | 0 | Passed |
+| Twelve machines, with 19% stolen | 7ad9d4c5 | 5.70, in 15.4 GiB a box | 590 | 1 | Passed |
+
+The survivors' files of the second set's last two runs were over the size that we could fetch, so those have no table of phases and no figure for memory.
+
+**What they show:**
+
+1. **We had the robbed case wrong.** The waits of over 10 s were not behind robbed primaries. Sound primaries [held their inputs for a robbed backup](order-of-work.md#a-backup-on-a-robbed-box).
+2. **Shards of 430 MB split by themselves,** and went on doing so through the repair. 192 became 257, and acknowledgements waited for each child's copies. With twice the shards, the same data cost 1.8 s.
+3. **Half the rate gains nothing** on robbed machines, since the storm has the same size.
+4. **Twelve machines are too few.** The eight survivors had 11% of their cores idle in the storm, and needed 7 s to drain it.
+
+**What stands in the way:**
+
+1. **A box that loses half its cores.** After a site's loss two shards in three have only three members, so their commits need every one. With a tenth stolen the second is met, and with over a fifth it is not. A sixth member would let commits pass such a box, for a third more bytes.
+2. **Stalls of whole machines,** of 0.6 to 1.7 s. They cost about a second in the calm of each run on the second set, and the longest take a sound box down.
+3. **The steady wait.** Each of a reading's three steps waits for a beat and a commit. The long beat that halves the packets makes that 130 ms at the median on calm machines, so a p99 of 150 ms has no room for any stall.
+4. **The cost of an event** is [spread evenly](folded-records.md), and spares' snapshots are still a quarter of the bytes.
+5. **Repair on a robbed box** [reads its journal at the least rate](pacing-repair.md#why-the-last-spares-and-joiners-are-late), and had not ended after 64 s.
 
 ## Runs that failed
 

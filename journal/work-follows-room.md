@@ -175,11 +175,44 @@ Clients were first to leave any robbed box. But in the real run, requests at rob
 The table of a run says 0.5 to 0.6 s after the storm's start, for a site that freezes at 0.3 s. That is partly the table's own delay. It polls every 100 ms, and a lane's counts are up to 100 ms old.
 In two runs, 54 of 121 take-overs showed by 0.5 s and all but 7 by 0.6 s. Less the mean delay of 0.1 s, a take-over comes about 0.14 s after the death. The rest of the 0.08 s that the limit allows is probably a beat, and turns of 15 ms. Nothing was changed for it.
 
+## A robbed box in a simulated storm
+
+Twelve boxes in three sites had 48 shards. Two boxes of the two surviving sites were robbed for 8 s, and then the third site died in a storm that takes a sound lane to about two thirds of its time. The figures are the storm's waits in ms, as means of eight seeds, with the worst seed in brackets.
+
+| Theft | None | 35% | 50% | 65% | 80% |
+|---|---|---|---|---|---|
+| Shards that the two take over | 4 | 2 | 2 | 0 | 0 |
+| Longest wait, with clients that stay at robbed gateways | 168 (183) | 226 (270) | 437 (566) | 603 (759) | 2,392 (2,758), and both are taken down |
+| With clients only at sound ones | | | 283 (342) | 247 (553) | 1,073 (1,323) |
+| The same with three spares | | | 365 (490) | 240 (265) | 1,212 (1,613), and both are taken down |
+
+**Wrong guess:** that take-overs by robbed boxes were the bottleneck. A badly robbed box takes next to none, and leads nothing. Its lane is full with following alone, and it is one of three disks.
+A mildly robbed one takes shards because that evens out the strain. With heirs forbidden on slowed boxes, the take-overs that we traced were all of shards whose two live backups were both robbed.
+
+| Try, with 50% theft, on 16 seeds: longest wait | Two robbed | Two, and lanes 30% dearer | Four robbed |
+|---|---|---|---|
+| As it is | 442 (566) | 895 (1,187) | 482 (596) |
+| A slowed heir's strain counts 1.3 times | 387 (518) | 910 (1,160) | 470 (557) |
+| A spare is called when two members are under 60%, with no need for one under 40% | 442 (566) | 761 (1,187), for two loads with no fault | 481 (596) |
+
+Each gains up to 15% on one load and nothing on the others, and the first design showed what it costs to crowd sound boxes. Neither was kept.
+The simulator's nodes kept up here, so it missed [the wait for a robbed backup's replay](order-of-work.md#a-backup-on-a-robbed-box) that real machines then showed.
+
+## A box that returns
+
+`Room.ADeadBoxsBusyPrimaries*` has two shards that together take nine tenths of a lane. Their home came back late to both, or a box was taken down for a stuck lane, on some seeds.
+The main cause is that story's scale. Its lanes take 800 µs for a kilobyte, but keep the usual window of 4 MiB, so one window of catching up is a turn of 3 s. On real machines it is about 20 ms.
+
+| Window, on 200 seeds | 4 MiB | 128 KiB | 32 KiB, which is to scale |
+|---|---|---|---|
+| Not both back within 5 s | 25 | 0 | 0 |
+| A box is taken down | 5 | 0 | 0 |
+
+A second story has the window to scale, and demands both. **It is not the whole cause.** In one of 320 further runs the box was taken down 3.6 s after its return, and then another box was. That one was not traced further.
+
 ## What is left
 
-- A returning box whose lane is filled by catching up may get only one of two busy shards back, or be taken down again for a stuck lane. `Room.ADeadBoxsBusyPrimaries*` demanded both within 5 s, which held by luck: it failed on two seeds of eight, and on others with 10 s. It now demands one.
-- **The map's verdict on a lost site makes every shard claim a new term,** 0.3 to 0.8 s after the loss and so amid the storm. Members refuse entries from their promise until the slowest has answered. On slow machines the shards with a commit over 100 ms old rose from 20 to 99 within 0.2 s.
-  Putting the claim off is safe, but until it is made, one more death stops a shard until a box returns. Letting members take the same primary's older term meanwhile would change the rules of commit, and needs the model first. Neither was built.
+- A box that returns counts its catching up as its shards' traffic, and so seems up to three times as strained for over ten seconds.
 - A robbed box still follows 24 shards, for 1.5 of its 3.5 cores, and is one of three disks for most of them after a site's loss.
 - A spare takes about 2 s to be of use, so a box that is robbed just before a storm still forces shards on its partners.
 - Clients over HTTP, and the other languages' libraries, are not told of room or of missed boxes. No client returns to a box that it has left.

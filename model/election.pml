@@ -19,6 +19,17 @@ inline open_claim() {
     rounds[n]++
 }
 
+/* Only a term's primary renews it. Here any follower may, if it has all that the term ever logs by the time it wins. */
+#define LOG_UNDER(a_fence) log_of[(a_fence) / 2]
+#define MAY_RENEW (renewals < RENEWALS && box[b].fence % 2 == 1 && LOG_UNDER(box[b].fence) != 0)
+#define HAS_ALL_IT_RENEWS (claim[c].renews == 0 || WITHIN(LOG_UNDER(claim[c].renews), box[b].log) || \
+                           PLANTED(ANY_FOLLOWER_RENEWS))
+inline open_renewal() {
+    open_claim();
+    renewals++;
+    claim[c].renews = box[b].fence
+}
+
 /* Membership::on(Claim) */
 #define MAY_PROMISE (claim[c].term != 0 && !HAS(claim[c].claimant, b) && !HAS(claim[c].voters, b) && \
                      claim[c].spliced == 0 && PROMISE_TO(claim[c].term) >= box[b].fence && \
@@ -26,7 +37,7 @@ inline open_claim() {
 inline promise() {
     find_listed(settled[CLAIM_EPOCH], CLAIM_EPOCH);
     WHEN(HAS(listed, b))
-        WHEN(!PLANTED(PROMISE_FENCES_NOTHING)) raise_fence(PROMISE_TO(claim[c].term)) END;
+        WHEN(!PLANTED(PROMISE_FENCES_NOTHING)) raise_fence(PROMISE_TO(claim[c].term), claim[c].renews) END;
         claim[c].voters = claim[c].voters | BIT(b);
         claim[c].first_epoch[b] = box[b].first_epoch;
         claim[c].reach[b] = REACH(b)
@@ -78,7 +89,7 @@ inline find_quorum() {
 inline win() {
     found = claim[c].term;
     end_claim(c);
-    WHEN(!PLANTED(CLAIMANT_NEVER_FENCES_ITSELF)) box[b].fence = PROMISE_TO(found) END;
+    WHEN(!PLANTED(CLAIMANT_NEVER_FENCES_ITSELF)) box[b].fence = PROMISE_TO(found); box[b].renewed = 0 END;
     box[b].owed = 0;
     inputs = inputs + n;
     WHEN(EPOCH_OF(found) == epoch && restarts < RESTARTS) box[b].has_led = true END;
@@ -98,7 +109,7 @@ inline win_with_own_log() {
     further = 0;
     find_quorum();
     WHEN(is_quorum && IS_UNBROKEN(b) && REACH(b) <= box[b].log && REACHES_LED(box[b].log) &&
-         box[b].log < BIT(BEGIN(claim[c].term)))
+         box[b].log < BIT(BEGIN(claim[c].term)) && HAS_ALL_IT_RENEWS)
         win()
     END
 }

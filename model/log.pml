@@ -4,12 +4,13 @@
 #define IS_MEMBER(x, term) HAS(members[EPOCH_OF(term)], x)
 
 /* Membership::follow. A primary's frames may arrive at any time, even after it has gone. */
-#define FOLLOWS(term) (log_of[term] != 0 && IS_MEMBER(b, term) && PROMISE_TO(term) >= box[b].fence && \
-                       WITHIN(box[b].base, log_of[term]))
+#define FOLLOWS(term) (log_of[term] != 0 && IS_MEMBER(b, term) && WITHIN(box[b].base, log_of[term]) && \
+                       (PROMISE_TO(term) >= box[b].fence || PROMISE_TO(term) == box[b].renewed))
 
 inline end_claim(slot) {
     claim[slot].term = 0;
     claim[slot].claimant = 0;
+    claim[slot].renews = 0;
     claim[slot].spliced = 0;
     claim[slot].spliced_from = 0;
     claim[slot].is_further = false;
@@ -21,12 +22,20 @@ inline forget_votes(slot) {
     FOR(k, 0, BOXES) claim[slot].first_epoch[k] = 0; claim[slot].reach[k] = 0 NEXT(k)
 }
 
-/* Voter::promise. A claim outlives a frame from a lower term. */
-inline raise_fence(to) {
+/* Voter::on_claim. A claim outlives a frame from a lower term. */
+inline raise_fence(to, renews_) {
+    found = renews_;
+    WHEN(found != box[b].fence && found != box[b].renewed && !PLANTED(RENEWAL_LIFTS_A_FENCE)) found = 0 END;
+    WHEN(found != 0 || !PLANTED(RENEWAL_OUTLIVES_A_LATER_PROMISE)) box[b].renewed = found END;
     box[b].fence = to;
     FOR(i, 0, OPEN_CLAIMS)
         WHEN(HAS(claim[i].claimant, b) && PROMISE_TO(claim[i].term) < box[b].fence) end_claim(i) END
     NEXT(i)
+}
+
+/* Voter::follow */
+inline follow(term_) {
+    WHEN(PROMISE_TO(term_) != box[b].renewed) raise_fence(PROMISE_TO(term_), 0) END
 }
 
 /* Backup::acknowledge and Replicator::advance_commit. A primary learns of each acknowledgement at once. */
@@ -83,7 +92,7 @@ inline extend_to(target) {
 #define IS_NEWS (box[b].fence != PROMISE_TO(n) || !HAS(box[b].log, e) || \
                  (e >= BEGIN(n) && !HAS(box[b].held_unbroken | saved, e)))
 inline take() {
-    raise_fence(PROMISE_TO(n));
+    follow(n);
     entries = LOG_TO(e);
     box[b].owed = entries & ~(PLANTED(OLDER_ENTRIES_COMMIT_ALONE) -> 0 : BELOW(BEGIN(n)));
     extend_to(entries)
@@ -101,7 +110,7 @@ inline skip_to(target) {
 #define MAY_SKIP (skips < SKIPS && !HAS(box[b].log, e) && (HAS(committed, e) || PLANTED(SKIP_PAST_THE_COMMIT_POINT)))
 inline skip_gap() {
     skips++;
-    raise_fence(PROMISE_TO(n));
+    follow(n);
     entries = LOG_TO(e);
     box[b].owed = 0;
     skip_to(entries)

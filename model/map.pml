@@ -29,6 +29,7 @@ inline start_afresh(first) {
     FOR(i, 0, OPEN_CLAIMS) WHEN(HAS(claim[i].claimant, b)) end_claim(i) END NEXT(i);
     box[b].first_epoch = first;
     box[b].fence = START_OF(first);
+    box[b].renewed = 0;
     box[b].unsynced = 0;
     box[b].owed = 0;
     find_chain(box[b].journal, box[b].snapshot);

@@ -51,6 +51,12 @@
 #define SPARE_SAVES_AN_OLDER_SNAPSHOT 33 /* One that was on its way while the spare saved a later one. */
 #define THREE_VOUCHERS_OF_SIX_DO 34      /* As they do of five. */
 
+/* Renewals. */
+#define ANY_FOLLOWER_RENEWS 35
+#define RENEWAL_LIFTS_A_FENCE 36 /* That a rival's claim has put before the renewed term. */
+#define RENEWAL_OUTLIVES_A_LATER_PROMISE 37
+#define RENEWAL_SPLICES 38
+
 #ifndef BUG
 #define BUG NONE
 #endif

@@ -70,12 +70,15 @@ inline step_of_claim() {
     if
     :: claims < CLAIMS && (claim[c].term == 0 || OPEN_CLAIMS == 1) && (c == 0 || claim[0].term != 0) ->
         choose(n, BELOW(epoch + 1));
-        d_step { WHEN(MAY_CLAIM) end_claim(c); open_claim() END }
+        if
+        :: d_step { WHEN(MAY_CLAIM) end_claim(c); open_claim() END }
+        :: d_step { MAY_CLAIM && MAY_RENEW -> end_claim(c); open_renewal() }
+        fi
     :: d_step { MAY_PROMISE -> promise() }
     :: HAS_ANSWERS ->
         if
         :: choose_input(); d_step { win_with_own_log() }
-        :: d_step { splice() }
+        :: d_step { claim[c].renews == 0 || PLANTED(RENEWAL_SPLICES) -> splice() }
         :: choose(n, claim[c].voters); choose_slow(); d_step { WHEN(MAY_CATCH_UP) extend_to(claim[c].reach[n]) END }
         fi
     :: MAY_ADOPT -> choose_input(); choose_slow(); d_step { adopt() }

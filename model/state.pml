@@ -21,6 +21,9 @@
 #ifndef OPEN_CLAIMS
 #define OPEN_CLAIMS 1 /* At the same time. */
 #endif
+#ifndef RENEWALS
+#define RENEWALS 0 /* Of the claims, so many may renew a term. */
+#endif
 #ifndef INPUTS
 #define INPUTS 0 /* Terms that log an entry after their Begin. */
 #endif
@@ -86,6 +89,7 @@ typedef Box {
     Entries beyond; /* Replica::reach_on_disk_ */
     Entries owed;   /* What it will acknowledge once it has synced. */
     byte fence;
+    byte renewed; /* A lower fence, whose one term it still follows. Zero if there is none. */
     byte first_epoch;
     /* What it has told primaries. */
     Entries held;
@@ -97,6 +101,7 @@ Box box[BOXES];
 typedef Claim {
     byte term; /* Zero if there is no claim. */
     byte claimant; /* A set of one box. */
+    byte renews; /* The fence of the term that it renews, or zero. */
     byte voters;
     byte first_epoch[BOXES];
     Entries reach[BOXES];
@@ -118,7 +123,7 @@ Entries commits;         /* Entries that three disks acknowledged. Each commits 
 Entries committed;
 Entries saved;           /* The log through the last entry for which a client may have an acknowledgement. */
 
-byte claims, inputs, changes, restarts, bad_disks, holes, slow_syncs, skips, snapshots;
+byte claims, renewals, inputs, changes, restarts, bad_disks, holes, slow_syncs, skips, snapshots;
 
 /* The choices of the present step. They are zero between steps. */
 byte b, c, e, n;

@@ -17,7 +17,7 @@ hidden int key[BOXES], spare;
 inline find_key() {
     key[k] = box[k].log;
     MIX(box[k].journal); MIX(box[k].snapshot); MIX(box[k].unsynced); MIX(box[k].base); MIX(box[k].beyond);
-    MIX(box[k].owed); MIX(box[k].fence); MIX(box[k].first_epoch); MIX(box[k].has_led);
+    MIX(box[k].owed); MIX(box[k].fence); MIX(box[k].renewed); MIX(box[k].first_epoch); MIX(box[k].has_led);
     MIX(box[k].held); MIX(box[k].held_unbroken);
     FOR(j, 0, epoch + 1) MIX(HAS(members[j], k)) NEXT(j);
     FOR(j, 0, OPEN_CLAIMS) MIX(claim[j].reach[k] * 4 + HAS(claim[j].voters, k) * 2 + HAS(claim[j].claimant, k)) NEXT(j)
@@ -28,7 +28,7 @@ inline swap_boxes() {
     SWAP(key[k], key[k - 1]);
     SWAP_FIELD(log); SWAP_FIELD(journal); SWAP_FIELD(snapshot); SWAP_FIELD(unsynced); SWAP_FIELD(base);
     SWAP_FIELD(beyond); SWAP_FIELD(owed); SWAP_FIELD(fence); SWAP_FIELD(first_epoch); SWAP_FIELD(has_led);
-    SWAP_FIELD(held); SWAP_FIELD(held_unbroken);
+    SWAP_FIELD(renewed); SWAP_FIELD(held); SWAP_FIELD(held_unbroken);
     FOR(j, 0, epoch + 1) SWAP_BITS(members[j]) NEXT(j);
     FOR(j, 0, OPEN_CLAIMS)
         SWAP_BITS(claim[j].claimant);

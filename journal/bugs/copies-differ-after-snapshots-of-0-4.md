@@ -12,11 +12,12 @@
   | The shard's unserved time | The log's first entry adds all the time since 1970 | Zero |
 
 - **Not ruled out.** There may be more, since only the first records that differed were read. The alert came only with a busy ring of messages and timers. That ring may add a difference, or only bring on the checkpoint that compares the copies.
-- **Open.** `format_2::leave` could level all four. That was not built, because it also runs at each `Begin` that 0.5.0 to 0.6.0 logged. A copy that replayed one would then differ from a copy with a later snapshot, in a cluster that agrees today. The shard learns its protocol only after that `Begin`, so the levelling needs an event of its own.
-- **Test.** `KnownBugSnapshotsOf04.LeadToOneStateWhicheverACopyBeginsFrom`.
-- **Since the old rules went,** 0.6.1 replays those logs for `tandem migrate`, and each copy saves its own result as a base. The test now compares the copies after that, and still finds two states of one shard.
-  One cure is for every other copy to load the primary's snapshot at the upgrade, but that sends every cluster's whole state over its links twice. Restoring a backup should level them too, since it reads one copy.
-- **Tried, and taken out** (`2ce8a7c7` has the code). In the entry that raised its protocol to 11, each copy added a hash of its saved state to its digests, so that one which differed would be fetched again like any other.
-  With an upgrade added to the test, the copies' bases still differed in 7 of 24 runs, and in 1 of 12 with two seconds' wait after the upgrade. No run was seen to log a difference or a repair, so the hash is not shown to have done anything, and why is not known.
-  Look first at whether the note with that digest is logged before the upgrade's erasure, and at what the passing runs have in common.
+- **Not chosen.** `format_2::leave` could level all four. But it also ran at each `Begin` that 0.5.0 to 0.6.0 logged, so a copy that replayed one would differ from a copy with a later snapshot, in a cluster that agrees today.
+  Having every other copy load the primary's snapshot at the upgrade would send every cluster's whole state over its links twice.
+- **Fix.** From the entry that raises its protocol to 11, each copy adds a hash of all that it would save to its digests: first its tables, and then up to 256 records or 256 KiB in each entry. One that differs is fetched again like any other, with an alert. So this also covers differences that nobody has found.
+  Between `tandem migrate` and `tandem upgrade` the copies still differ, since protocol 10 must replay as 0.6.1 does.
+- **It had been tried, and taken out for a wrong reason** (`2ce8a7c7`). The test failed in 7 of 24 runs, and no log showed a repair, so we took the hash for useless. But alerts go to the status and not to the log. And the test also compared the superseded snapshot that a repaired copy still has on its disk, and stopped the cluster before all repairs had ended.
+  It now waits for the alerts, and compares the snapshots that the boxes would begin from.
 - **A wrong guess in that trial.** An unborn child was hashed too. Its parent's digests then replaced its own under the unchecked event, and 4 of 1,431 simulated seeds reported a difference between sound copies.
+  That trial also hashed only a shard's first 16 MiB, all in one entry.
+- **Tests.** `SnapshotsOf04.*`, and `*AfterTheUpgrade.Levelling*` for a shard of many slices.

@@ -8,4 +8,4 @@
 - **Not chosen.** Answering every new revision would have etcd keep each map twice.
 - **Cost.** About twenty small writes for each recovery that names a majority. With a slow etcd such a recovery waits for ten requests.
 - **What it broke, and is open.** Behind a proxy that held 35% of requests for 1.3 s, none of 29 needed recoveries went through, where the first try had before. The search lasts longer, and one moment in which etcd counts as away ends it. A failed try changes nothing, so the fix is kept: two clusters are worse.
-- **Tests.** `Knocks.ThatEtcdFailsToServeShowNoSilence`, `Knocks.AreAnsweredThoughTheMapHasOnlyJustChanged` and `PartedBoxes.TakeNoPauseOfThatEtcd...`. Without its fix the first failed three runs of three, and the second five of five.
+- **Tests.** `Knocks.ThatEtcdFailsToServeShowNoSilence`, `Knocks.AreAnsweredThoughTheMapHasOnlyJustChanged` and `PartedBoxes.TakeNoPauseOfThatEtcd...`. Without its fix the first failed three runs of three, and the second five of five. `KnownBugUnsteadyEtcd.*` shows what is open.

@@ -25,4 +25,4 @@ An event of another handler waited 3.9 to 5.3 s there, and 1.6 to 7.8 s beside 8
 
 **A wrong guess.** Events were first put off before their process had started, and a read then showed an empty state. Two of 3,750 seeds found that. An input is now turned away sooner, and [such a process is not shown](put-off-message-starts-its-process.md).
 
-**Tests.** `ManyLoops.*`. For slow inputs, [the scheduler](../one-scheduler.md) has cured what was left (`SlowHandlers.OnMessagesThatDiffer*`). For loops it remains, with no test, since the simulator cannot end one.
+**Tests.** `ManyLoops.*`. For slow inputs, [the scheduler](../one-scheduler.md) has cured what was left (`SlowHandlers.OnMessagesThatDiffer*`). For loops it remains (`KnownBugManyLoops.*`).

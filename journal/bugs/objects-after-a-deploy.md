@@ -48,8 +48,11 @@ These were open at first. Each is now cured, or ends in a refusal or a parking t
 
 One case is a choice. If a deploy deletes a constant and adds another with the same value, that counts as a renaming. A field that held the first is then the second, and so is frozen as it was before.
 
-## Open
+## Two deploys with no event between
 
-One deploy converts or drops a field, and a second drops the object's wider place before any event has loaded its narrower one. The narrower copy keeps the earlier value of a field that no type declares any more. `KnownBugNarrowerPlace.*` shows it.
+One deploy converted or dropped a field, and a second dropped the object's wider place before any event had loaded its narrower one. The narrower copy kept the earlier value of a field that no type declared any more.
 
-A cure must compare the copies while the first deploy loads the state, where there is no engine, or refuse the second deploy. We tried the refusal on paper. Every deploy that changes any type marks such copies as stale, and only an event that loads one clears its mark. So nearly every refusal would be needless, and would have no easy way out.
+A cure must compare the copies while the first deploy loads the state, where there is no engine, so the second deploy is refused. We first rejected that on paper, since every deploy that changes any type marks such copies as stale, and most refusals are therefore needless.
+But it takes an object that lies both in a narrower place and in the dropped one, and in no other place that declares all its fields. And there is a way out, which the refusal names: an event that empties the wider place, or reads the narrower one, puts the copy right.
+
+**Tests.** `NarrowerPlace.*SecondDeploy*` take both ways out, and drop one of two wider places with no refusal.

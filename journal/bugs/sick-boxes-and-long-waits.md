@@ -15,3 +15,10 @@ The failing runs on real clusters were not repeated.
 control links to the sick ones, and returns later. It was undone.
 
 **Cure.** The sick box now [finds itself out](../standing-aside.md), so that little depends on the verdict. With that, the padding could come back.
+
+**Still so, rarely.** In seed 4172788408, before later changes led it elsewhere, b4 lost 15% of its packets and the sound b2 was taken down for 2.1 s. Its copies were replaced meanwhile. The longest wait was 1.2 s.
+Of the six judgements that were read in a debugger, five blamed b4. The sixth had a report of b4's that named only b2, and briefly, so it was probably an old one. Each of the two then had stalls with two partners, since b2 and b3 had also waited on each other.
+The tie went by the count of complaints, in which a stall of 0.1 s weighs as much as one of a second, and b4's two complaints about b2 counted twice.
+
+Counting each accuser once would leave a tie, which the boxes' numbers decide. Weighing the stalls' lengths would name b4, but was not tried. `KnownBugLossyBox.*` has that evidence.
+A story with one such box and two shards did not show it on 200 seeds, with quick or with slow disks and links.

@@ -21,3 +21,13 @@ Since credit [returns early](../slow-commits.md), that story passes on five of e
 Asking such a member at once where it stands was tried, and made a like story's waits longer. A real cluster keeps four times its window, so this cannot come about there.
 
 **Test.** `KnownBugFullWindows.*`.
+
+## Two outages in a row
+
+With [longer chains of spares' snapshots](../spares-snapshots.md), seed 836 seemed to wait 7.4 s in a healthy cluster. It has windows of 750 bytes and a heavy load. The wait is counted from 24.9 s only because the excuse for an outage ends there.
+
+Its two shards had no working primary from 6.6 s to about 12 s, while a zone was cut off. At 12.9 s etcd and two boxes went down, until 19 s. From then on the nodes ran 200 to 300 entries a second, and inputs waited for credit until 32.4 s.
+So about 12 s of inputs took 13 s to work off, which is close to what the simulator allows a heavy load: as long again as the outage. But it allows that for each outage by itself, and the second outage used up the first one's allowance.
+With the two allowances added up, about 1 s of the wait would be left.
+
+So we see no new fault of the product in it. The check was left as it is, since adding them up would loosen it for every seed. We did not measure how much of the 13 s went into inputs that clients repeated through other gateways.

@@ -34,6 +34,10 @@ public:
     [[nodiscard]] const schema::Schema* current() const { return current_; }
     // The latest that some shard is known to have switched to. Enumerators are shown with its numbers.
     [[nodiscard]] const schema::Schema* running() const { return running_; }
+    // Records of either module can then come.
+    [[nodiscard]] bool is_changing_types() const {
+        return current_ != nullptr && deploying_ != nullptr && deploying_->encoded() != current_->encoded();
+    }
     [[nodiscard]] const schema::Schema* find(ModuleHash module) const;
     [[nodiscard]] const schema::Schema* schema_of(ByteView message) const;
     // False while this box lacks the module of the message, or the one that numbers its enumerators.

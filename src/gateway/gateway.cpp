@@ -26,7 +26,7 @@ constexpr Duration deploy_check_interval = std::chrono::milliseconds(250);
 
 RequestId random_first_id() {
     std::random_device random;
-    return std::uniform_int_distribution<RequestId>(0, RequestId{1} << 34U)(random);
+    return first_request_id(std::uniform_int_distribution<std::uint64_t>()(random));
 }
 
 }  // namespace

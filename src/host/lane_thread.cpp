@@ -342,6 +342,8 @@ void LaneThread::on_link_fault(Endpoint peer, net::LinkFault fault) {
     // Sending everything again at once would overflow the link again. Timeouts find what was dropped.
     if (fault == net::LinkFault::overflowed) return;
     wire::put_frame<to_gateway::Any>(to_gateway_, to_gateway::LinkBroke{peer.box});
+    if (polling_ == Traffic::log && (fault == net::LinkFault::broke || fault == net::LinkFault::replaced))
+        lane_.on_connection_lost(peer);
 }
 
 void LaneThread::tend_memory() {

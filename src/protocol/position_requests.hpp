@@ -20,6 +20,16 @@ struct ProducerPosition {
     friend bool operator==(const ProducerPosition&, const ProducerPosition&) = default;
 };
 
+// The highest number that the shard has taken from such a producer is kept and read as one more position, under this
+// reach. Unlike anything that the producer notes by itself, no cut or recovery can part it from the inputs.
+constexpr std::uint64_t mark_of_furthest = 0xF0A7'7E57;
+constexpr std::uint64_t reach_of_furthest(std::uint64_t reach) {
+    return mark_of_furthest << 32U | reach >> 32U;
+}
+constexpr bool is_reach_of_furthest(std::uint64_t reach) {
+    return reach >> 32U == mark_of_furthest;
+}
+
 namespace request {
 
 // For every shard. It raises the position if that has reached `from`, and is answered by ProducersPosition.

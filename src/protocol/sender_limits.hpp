@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/buffer.hpp"
 #include "base/hash.hpp"
 
 namespace tandem {

@@ -114,7 +114,16 @@ struct Claim {
     bool has_state = false;
 };
 
-// "I take nothing more from a lower term."
+// In place of a Claim, from a primary that will begin `term` with every entry that it logs in `leads`. So a member that
+// follows `leads` goes on doing so after its promise. From `since::renewals` on.
+struct Renewal {
+    ShardId shard = 0;
+    Term term{};
+    Position last;
+    Term leads{};
+};
+
+// "I take nothing more from a lower term, other than one that is being renewed."
 struct Promise {
     ShardId shard = 0;
     Term term{};
@@ -138,11 +147,11 @@ struct Resign {
     std::optional<BoxId> successor;
 };
 
-// From a new primary to every lane of the cluster.
+// From a new primary to every lane of the cluster, and from any to those that may have missed its frames.
 struct Leads {
     ShardId shard = 0;
     Term by{};
-    bool is_new = false;  // It has nothing of what was sent to the shard and left unanswered.
+    bool is_new = false;  // What was sent to the shard and left unanswered must be sent again.
 };
 
 // Primary to primary. It is taken only if previous <= highest taken < number.
@@ -374,6 +383,6 @@ using Any =
                  Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding, AskAgeSeen, AgeSeen,
                  Committed, Duty, AskForCheckpoint, Checkpoint, CheckpointTaken, SelfContained, Weaned, Credit,
                  BeatReport, BadLinks, DiskIsFull, HurriedStatus, Packed, RoomReport, LongBeatReport, FetchPatch,
-                 Handed, RateLevel, PackedAppend, CopiesAwaited, Inputs, Answers>;
+                 Handed, RateLevel, PackedAppend, CopiesAwaited, Inputs, Answers, Renewal>;
 
 }  // namespace tandem::peer

@@ -56,6 +56,8 @@ public:
     // Only maps that carry this host's incarnation, in order. Some may be skipped.
     void on_map(MapPtr map);
     void on_packet(Endpoint from, ByteView packet, Traffic traffic);
+    // An open connection for the log has broken or been replaced, with whatever was on its way.
+    void on_connection_lost(Endpoint peer);
     // What the shell is to send for an outbox. It is valid until the next call on this thread. Other threads may
     // call it while the lane's own takes no map.
     [[nodiscard]] ByteView pack(Endpoint to, ByteView outbox) const;

@@ -24,6 +24,23 @@ void Lane::on_packet(Endpoint from, ByteView packet, Traffic traffic) {
     dispatch(from, packet);
 }
 
+// Letters, answers and word of a take-over may have been lost with it. The peer's gateway sends again by itself. But
+// the lanes to which the peer hands frames on have no end of that connection, and would wait for their timeouts.
+void Lane::on_connection_lost(Endpoint peer) {
+    if (!is_known(peer)) return;
+    for (Endpoint to{peer.box, 0}; to.lane < lane_.map->lanes; ++to.lane) {
+        const bool is_handed_on = lane_.shared_packets.carries_frames_to(to);
+        if (peer.lane != (is_handed_on ? lane_.self.lane : to.lane)) continue;
+        for (const Membership* each : memberships_) {
+            if (!each->primary) continue;
+            lane_.send(to, peer::Leads{each->replica.shard(), each->primary->term(), is_handed_on});
+            for (ShardId shard = 0; shard < lane_.routes.size(); ++shard) {
+                if (lane_.routes[shard] == to) each->primary->on_new_primary_of(shard);
+            }
+        }
+    }
+}
+
 ByteView Lane::pack(Endpoint to, ByteView outbox) const {
     return packs_frames_ && to.box != lane_.self.box ? packer_.pack(outbox) : outbox;
 }
@@ -85,7 +102,7 @@ void Lane::dispatch(Endpoint from, const peer::PackedAppend& packed) {
 void Lane::dispatch(Endpoint from, ByteView frames) {
     const auto handle = [&]<class Frame>(const Frame& frame) {
         using namespace peer;
-        if constexpr (is_one_of<Frame, Append, Probe, peer::Claim, Promise, Refusal, Resign>) {
+        if constexpr (is_one_of<Frame, Append, Probe, peer::Claim, Renewal, Promise, Refusal, Resign>) {
             if (!holds_for_map(from, frame)) to_member(from, frame);
         } else if constexpr (is_one_of<Frame, Ack, Status, HurriedStatus, Request, Inputs, SelfContained, Weaned>) {
             to_primary(frame.shard, from, frame);

@@ -23,7 +23,8 @@ public:
 
     void on(BoxId from, const peer::Append& append);
     void on(BoxId from, const peer::Probe& probe);
-    void on(BoxId from, const peer::Claim& claim);
+    void on(BoxId from, const peer::Claim& claim, std::optional<Term> renews = std::nullopt);
+    void on(BoxId from, const peer::Renewal& renewal);
     void on(BoxId from, const peer::Promise& promise);
     void on(BoxId from, const peer::Refusal& refusal);
     void on(BoxId from, const peer::Resign& resign);

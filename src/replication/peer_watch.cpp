@@ -75,6 +75,8 @@ void PeerWatch::watch(std::vector<Endpoint>& list, std::vector<Endpoint> fresh, 
 }
 
 void PeerWatch::excuse(Duration own_stall, Instant now) {
+    // Its partners learn patience from this stall. It would otherwise be the only one to depose the next that stalls.
+    if (is_worth_waiting_out(own_stall)) absences_.note(own_stall, now);
     for (Peer& peer : peers_) {
         for (Instant* time : {&peer.heard_at, &peer.echoed, &peer.asked_at}) *time = std::min(now, *time + own_stall);
         if (peer.is_partner && ports_.answered_ping(peer.endpoint.box) < peer.unanswered_since)
@@ -280,8 +282,11 @@ std::optional<Duration> PeerWatch::ended_stall(Duration& longest, Duration curre
     longest = std::max(longest, current);
     if (current > Duration{}) return std::nullopt;
     const Duration length = std::exchange(longest, Duration{});
-    if (length < tuning_.least_patience || length > longest_stall_waited_out) return std::nullopt;
-    return length;
+    return is_worth_waiting_out(length) ? std::optional(length) : std::nullopt;
+}
+
+bool PeerWatch::is_worth_waiting_out(Duration stall) const {
+    return stall >= tuning_.least_patience && stall <= longest_stall_waited_out;
 }
 
 void PeerWatch::look_at_partners(Instant now) {

@@ -140,6 +140,7 @@ private:
     [[nodiscard]] Duration unanswered_for(const Peer& peer, Instant now) const;
     [[nodiscard]] Duration absence_of(const Peer& peer, Instant now) const;
     [[nodiscard]] std::optional<Duration> ended_stall(Duration& longest, Duration current) const;
+    [[nodiscard]] bool is_worth_waiting_out(Duration stall) const;
     void follow_zones(const Map& map);
     void look_at_zones(Instant now);
     void weigh_patience(Instant now);

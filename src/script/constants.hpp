@@ -1,7 +1,8 @@
 // Names the objects of a module's variables, so that a process which stores one finds that very object there later.
 //
 // A note knows a constant by its *label*: its name, and a mark for each other constant that looks like it. If a deploy
-// takes that name away, a constant of the same value whose name is new is the renamed one.
+// takes that name away, a constant of the same value whose name is new is the renamed one. An item of a list is
+// followed to another place in the same way.
 #pragma once
 
 #include <map>
@@ -28,6 +29,9 @@ public:
     }
     static std::string name_in(std::string_view label) { return std::string(label.substr(0, label.find('\0'))); }
 
+    // Of all the data that it leads to. Zero if it is none.
+    [[nodiscard]] std::uint64_t hash_of(Value object) const;
+
     // Undefined if none has that name.
     [[nodiscard]] Value find(std::string_view label) const;
     // The constant of which a process has stored this copy. It is undefined if a deploy has changed or removed that
@@ -36,11 +40,13 @@ public:
 
 private:
     void name_all(const Engine& engine, Value variables);
+    std::uint64_t work_out_hash(const Engine& engine, Value value, std::size_t depth);
 
     std::map<std::string, Value> objects_;
     std::map<std::string, std::string, std::less<>> aliases_;  // Of variables that hold another's very object.
     std::unordered_map<Value, std::string> labels_;
     std::unordered_map<std::uint64_t, std::vector<Value>> by_looks_;
+    std::unordered_map<Value, std::uint64_t> hashes_;
     Value last_ = 0;  // The objects of an event lie after it.
 };
 

@@ -2,8 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstring>
-#include <unordered_map>
+#include <utility>
 
 namespace tandem::script {
 namespace {
@@ -12,17 +13,53 @@ constexpr std::size_t fuel_for_a_copy = 20;
 // As QuickJS's JSTypedArrayEnum lists them.
 constexpr auto sizes_of_items = std::to_array<std::size_t>({1, 1, 1, 2, 2, 4, 4, 8, 8, 4, 8});
 
-// Two equal strings, or bigints, may lie in different places.
+// Two equal strings or bigints may lie in different places, and a whole number has two forms.
 bool is_same(const Engine& engine, Value one, Value other) {
-    const bool is_counted = static_cast<std::int64_t>(one) < 0 && !is_object(one);
-    return one == other || (is_counted && engine(tandem_engine_is_same, one, other) != 0);
+    if (one == other || is_object(one) || has_tag(one, engine_tag_name) || one == hole) return one == other;
+    const bool are_small = has_tag(one, engine_tag_int) && has_tag(other, engine_tag_int);
+    return !are_small && engine(tandem_engine_is_same, one, other) != 0;
 }
 
-void edit_entries(const Engine& engine, const Contents& earlier, const Contents& later, Edit& edit) {
+// Where each item lies in an array.
+class Places {
+public:
+    Places(const Engine& engine, const std::vector<Value>& items, bool of_objects) : engine_(engine) {
+        for (std::size_t place = 0; place < items.size(); ++place) {
+            if (is_object(items[place]) == of_objects) sorted_.emplace_back(key_of(items[place]), place);
+        }
+        engine.burn(2 * sorted_.size());
+        std::ranges::sort(sorted_);
+    }
+
+    // The first from that place on, or else the first of all. It may be that of another item with the same hash.
+    [[nodiscard]] std::size_t find(Value item, std::size_t from) const {
+        const std::uint64_t key = key_of(item);
+        for (const std::size_t start : {from, std::size_t{0}}) {
+            const auto found = std::ranges::lower_bound(sorted_, std::pair(key, start));
+            if (found != sorted_.end() && found->first == key) return found->second;
+        }
+        return SIZE_MAX;
+    }
+
+private:
+    [[nodiscard]] std::uint64_t key_of(Value item) const {
+        const std::uint32_t kind = is_object(item) ? std::uint32_t{engine_other} : engine_.kind_of(item);
+        if (kind == engine_number) return std::bit_cast<std::uint64_t>(engine_.number_of(item));
+        return kind == engine_other ? item : std::hash<std::string>()(engine_.text_of(item));
+    }
+
+    const Engine& engine_;
+    std::vector<std::pair<std::uint64_t, std::size_t>> sorted_;
+};
+
+void edit_entries(const Engine& engine, const Contents& earlier, const Contents& later, std::size_t stayed,
+                  Edit& edit) {
     const std::size_t width = later.width();
+    const auto end =
+        later.parts.begin() + static_cast<std::ptrdiff_t>(std::min(stayed, later.parts.size() / width) * width);
     auto next = later.parts.begin();
     for (std::size_t place = 0; place < earlier.parts.size(); place += width) {
-        if (next == later.parts.end() || !is_same(engine, earlier.parts[place], *next)) {
+        if (next == end || !is_same(engine, earlier.parts[place], *next)) {
             edit.removed.push_back(earlier.parts[place]);
             continue;
         }
@@ -31,33 +68,50 @@ void edit_entries(const Engine& engine, const Contents& earlier, const Contents&
         next += static_cast<std::ptrdiff_t>(width);
     }
     edit.added.insert(edit.added.end(), next, later.parts.end());
+    edit.is_idle = edit.removed.empty() && edit.added.empty();
 }
 
 void edit_items(const Engine& engine, const std::vector<Value>& earlier, const std::vector<Value>& later, Edit& edit) {
-    std::unordered_map<Value, std::size_t> places;
-    std::size_t from = 0;
+    constexpr std::size_t few = 8;  // So many items are not worth a search.
+    const auto same = [&](Value one, Value other) { return is_same(engine, one, other); };
+    const std::size_t head = std::ranges::mismatch(earlier, later, same).in1 - earlier.begin();
+    const auto skipped = static_cast<std::ptrdiff_t>(head);
+    const std::size_t tail =
+        std::mismatch(earlier.rbegin(), earlier.rend() - skipped, later.rbegin(), later.rend() - skipped, same).first -
+        earlier.rbegin();
+    const std::size_t end = later.size() - tail;
+    const bool is_long = std::min(earlier.size() - tail, end) > head + few;
+    std::array<std::optional<Places>, 2> places;
+    std::size_t from = head;
     const auto is_at = [&](std::size_t place, Value item) {
-        return place < earlier.size() && is_same(engine, earlier[place], item);
+        return place < earlier.size() && same(earlier[place], item);
     };
     // An item that is not where it was has most often moved by one, as in a queue.
     const auto find = [&](Value item) -> std::optional<std::size_t> {
         for (const std::size_t near : {from, from + 1, from - 1}) {
             if (is_at(near, item)) return near;
         }
-        if (!is_object(item)) return std::nullopt;
-        for (std::size_t place = places.empty() ? earlier.size() : 0; place-- > 0;) places[earlier[place]] = place;
-        const auto found = places.find(item);
-        return found == places.end() ? std::nullopt : std::optional(found->second);
+        if (!is_object(item) && !is_long) return std::nullopt;
+        std::optional<Places>& its = places.at(is_object(item) ? 1 : 0);
+        if (!its) its.emplace(engine, earlier, is_object(item));
+        const std::size_t place = its->find(item, from);
+        return is_at(place, item) ? std::optional(place) : std::nullopt;
     };
-    for (const Value item : later) {
-        const std::optional<std::size_t> found = find(item);
+    const auto add_run = [&](std::optional<std::size_t> start, std::size_t count) {
         const Edit::Run* const last = edit.runs.empty() ? nullptr : &edit.runs.back();
-        if (last == nullptr || (last->from ? found != *last->from + last->count : found.has_value()))
-            edit.runs.push_back({found, 0});
-        ++edit.runs.back().count;
-        if (!found) edit.added.push_back(item);
+        if (last == nullptr || (last->from ? start != *last->from + last->count : start.has_value()))
+            edit.runs.push_back({start, 0});
+        edit.runs.back().count += count;
+    };
+    if (head > 0) add_run(0, head);
+    for (std::size_t place = head; place < end; ++place) {
+        const std::optional<std::size_t> found = find(later[place]);
+        add_run(found, 1);
+        if (!found) edit.added.push_back(later[place]);
         from = found.value_or(from) + 1;
     }
+    if (tail > 0) add_run(earlier.size() - tail, tail);
+    edit.is_idle = head == earlier.size() && head == later.size();
 }
 
 void edit_bytes(std::string_view earlier, std::string_view later, Edit& edit) {
@@ -66,6 +120,7 @@ void edit_bytes(std::string_view earlier, std::string_view later, Edit& edit) {
     std::size_t end = later.size();
     while (end > edit.offset && earlier[end - 1] == later[end - 1]) --end;
     edit.bytes = later.substr(edit.offset, end - edit.offset);
+    edit.is_idle = edit.bytes.empty();
 }
 
 bool apply_runs(const Engine& engine, const Edit& edit, Value array) {
@@ -112,6 +167,7 @@ bool apply_bytes(const Engine& engine, const Edit& edit, Value array) {
 
 Contents::Contents(const Engine& engine, Value data)
     : kind(engine.kind_of(data)), traits(engine(tandem_engine_traits_of, data)) {
+    if (has_serials(kind)) next_serial = engine(tandem_engine_serial_at, data, UINT32_MAX);
     const std::string_view listed = engine.bytes_at(engine(tandem_engine_contents_of, data, /*keeps=*/1));
     engine.burn(fuel_for_a_copy + listed.size() / machine_bytes_for_a_unit_of_fuel);
     if (kind >= engine_typed_array) {
@@ -124,26 +180,41 @@ Contents::Contents(const Engine& engine, Value data)
 
 bool Contents::is_still_that_of(const Engine& engine, Value data) const {
     if (engine(tandem_engine_traits_of, data) != traits) return false;
+    if (has_serials(kind) && engine(tandem_engine_serial_at, data, UINT32_MAX) != next_serial) return false;
     const std::string_view listed = engine.bytes_at(engine(tandem_engine_contents_of, data, /*keeps=*/0));
     engine.burn(listed.size() / machine_bytes_for_a_unit_of_fuel);
     if (kind >= engine_typed_array) return listed == bytes;
     return listed == std::string_view(reinterpret_cast<const char*>(parts.data()), parts.size() * sizeof(Value));
 }
 
-Edit edit_between(const Engine& engine, const Contents& earlier, const Contents& later) {
+Edit edit_between(const Engine& engine, const Contents& earlier, const Contents& later, std::size_t stayed) {
     if (earlier.kind != later.kind) throw Trap("an object that is shared is now of two different kinds");
     engine.burn(fuel_for_a_copy + earlier.parts.size() + later.parts.size());
     Edit edit{.traits = later.traits};
     if (later.has_keys()) {
-        edit_entries(engine, earlier, later, edit);
+        edit_entries(engine, earlier, later, stayed, edit);
     } else if (later.kind == engine_array) {
         edit_items(engine, earlier.parts, later.parts, edit);
     } else if (later.kind == engine_date) {
         edit.added = later.parts;
+        edit.is_idle = !earlier.parts.empty() && is_same(engine, earlier.parts[0], later.parts[0]);
     } else {
         edit_bytes(earlier.bytes, later.bytes, edit);
     }
+    edit.is_idle &= earlier.traits == later.traits;
     return edit;
+}
+
+Edit catch_up(const Engine& engine, Contents& contents, Value data) {
+    const Contents earlier = std::exchange(contents, Contents(engine, data));
+    const std::size_t stayed =
+        has_serials(earlier.kind) ? engine(tandem_engine_count_entries_before, data, earlier.next_serial) : SIZE_MAX;
+    return edit_between(engine, earlier, contents, stayed);
+}
+
+void renew_entries(const Engine& engine, Value collection, std::size_t stayed) {
+    const Contents contents(engine, collection);
+    std::ignore = apply(engine, edit_between(engine, contents, contents, stayed), collection);
 }
 
 bool apply(const Engine& engine, const Edit& edit, Value data) {

@@ -8,6 +8,10 @@
 
 namespace tandem::script {
 
+inline bool has_serials(std::uint32_t kind) {
+    return kind == engine_map || kind == engine_set;
+}
+
 // The values in it stay alive for the rest of the event, so no other can come to have one of their addresses.
 struct Contents {
     Contents() = default;
@@ -20,8 +24,9 @@ struct Contents {
 
     std::uint32_t kind = engine_other;
     std::uint32_t traits = 0;
-    std::vector<Value> parts;  // As `contents_of` in engine/interface.h lists them.
-    std::string bytes;         // Of a typed array, which has no parts.
+    std::uint32_t next_serial = 0;  // See `serial_at` in engine/interface.h.
+    std::vector<Value> parts;       // As `contents_of` in engine/interface.h lists them.
+    std::string bytes;              // Of a typed array, which has no parts.
 };
 
 // It has only what changed, so that a long list that gains an item costs a journal no more than a short one.
@@ -38,10 +43,16 @@ struct Edit {
     std::vector<Value> added;    // Items, or each key and then its value.
     std::uint32_t offset = 0;    // Where the bytes go in a typed array.
     std::string bytes;
+    bool is_idle = false;  // It changes nothing. A journal does not keep this.
 };
 
 // Keys that stay in their order are left in place, since a loop over a Map or a Set may be under way.
-Edit edit_between(const Engine& engine, const Contents& earlier, const Contents& later);
+// Of the later entries, at most so many of the first have stayed. The rest are added, even if they had been there.
+Edit edit_between(const Engine& engine, const Contents& earlier, const Contents& later, std::size_t stayed = SIZE_MAX);
+// What has happened to the object since it had these contents, which this brings up to date.
+Edit catch_up(const Engine& engine, Contents& contents, Value data);
+// Deletes and adds again all but so many of the first entries of a Map or a Set.
+void renew_entries(const Engine& engine, Value collection, std::size_t stayed);
 // Returns false, and changes nothing, if the edit was made for other contents.
 [[nodiscard]] bool apply(const Engine& engine, const Edit& edit, Value data);
 void fill(const Engine& engine, Value data, const Contents& contents);

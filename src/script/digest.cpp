@@ -3,12 +3,17 @@
 #include <bit>
 #include <cmath>
 #include <cstring>
+#include <deque>
 #include <set>
+
+#include "script/contents.hpp"
+#include "script/errors.hpp"
 
 namespace tandem::script {
 namespace {
 
 constexpr std::string_view start_of_frame = "    at ";
+constexpr std::uint32_t longest_glance = 128;
 
 // An error's stack has lines such as "    at onBill (bundle:12:5)", which any change to the program moves.
 std::pair<std::string_view, std::string_view> around_stack(std::string_view text) {
@@ -20,6 +25,17 @@ std::pair<std::string_view, std::string_view> around_stack(std::string_view text
 
 void add_double(double number, detail::ShapeHash& hash) {
     std::isnan(number) ? hash.add("NaN") : hash.add(std::bit_cast<std::uint64_t>(number));
+}
+
+bool hides_parts(const Engine& engine, Value data) {
+    return engine(tandem_engine_hides_some, data) != 0 || engine(tandem_engine_local_prototype_of, data) != undefined;
+}
+
+bool hides_from_a_glance(const Engine& engine, Value value) {
+    const std::uint32_t kind = engine.kind_of(value);
+    if (kind == engine_string) return engine(tandem_engine_length_of, value) > longest_glance;
+    if (kind >= engine_typed_array) return span_of(engine, value).size > longest_glance;
+    return kind == engine_object && hides_parts(engine, value);
 }
 
 }  // namespace
@@ -34,6 +50,24 @@ Digest::Place& Digest::at(const std::string& path) {
     auto& [key, place] = *places_.try_emplace(path).first;
     place.path = key;
     return place;
+}
+
+Digest::Place& Digest::items_at(Place& place) {
+    if (place.items == nullptr) place.items = place.path.ends_with("[]") ? &place : &at(std::string(place.path) + "[]");
+    return *place.items;
+}
+
+// Null once there are too many. The key is a name or a string.
+Digest::Place* Digest::key_at(Place& place, Value key) {
+    constexpr std::size_t most_keys = 128;
+    const bool is_name = has_tag(key, engine_tag_name);
+    if (const auto known = is_name ? place.keys.find(key) : place.keys.end(); known != place.keys.end())
+        return known->second;
+    const std::string path = std::string(place.path) + "." +
+                             (is_name ? name_of(engine_, static_cast<EngineName>(key)) : engine_.text_of(key));
+    Place* const found = places_.contains(path) || keys_++ < most_keys ? &at(path) : nullptr;
+    if (is_name) place.keys.emplace(key, found);
+    return found;
 }
 
 const std::vector<Digest::Place*>& Digest::fields_at(Place& place, TypeId type) {
@@ -94,8 +128,7 @@ void Digest::add_items(ValueReader& reader, const Shape& shape, Place& place, st
     const Width width = kind == Kind::list || kind == Kind::set ? Width::full : Width::compact;
     const std::size_t count = kind == Kind::tuple ? 1 : reader.input().count(1);
     place.hash.add(count);
-    if (count > 0 && place.items == nullptr)
-        place.items = place.path.ends_with("[]") ? &place : &at(std::string(place.path) + "[]");
+    if (count > 0) items_at(place);
     // Writing a plain item burns too little to cover its hash as well.
     constexpr std::size_t fuel_for_an_item = 2;
     if (shapes_[shape.type.parts.at(0).type].type.kind != Kind::structure) engine_.burn(count * fuel_for_an_item);
@@ -105,13 +138,15 @@ void Digest::add_items(ValueReader& reader, const Shape& shape, Place& place, st
     }
 }
 
-void Digest::add_nearest_parts(Value root) {
+bool Digest::add_nearest_parts(Value root) {
     constexpr std::size_t most_parts = 64;
+    bool is_partial = false;
     std::vector<std::pair<std::string, Value>> found{{"", root}};
     for (std::size_t next = 0; next < found.size(); ++next) {
         const auto [path, value] = found[next];
         // The compiler has a better hash of the function that a handler gives to ctx.state.
         if (next > 0 || engine_.kind_of(root) != engine_other) add_glance(value, at(path).hash);
+        is_partial = is_partial || hides_from_a_glance(engine_, value);
         if (found.size() == most_parts) continue;
         const Value parts = engine_(tandem_engine_parts_of, value, 0, most_parts - found.size(), /*opens_image=*/1);
         const std::size_t count = engine_(tandem_engine_length_of, parts);
@@ -120,6 +155,104 @@ void Digest::add_nearest_parts(Value root) {
                                engine_.item(parts, place + 1));
         engine_.release(parts);
     }
+    return is_partial || found.size() == most_parts;
+}
+
+std::vector<Value> Hashed::list() const {
+    std::vector<Value> all(objects.size());
+    for (const auto& [object, its] : objects) all[its.rank] = object;
+    return all;
+}
+
+void Digest::add_all_parts(Value root, Hashed& hashed, std::vector<Value> touched) {
+    std::deque<std::pair<Value, Place*>> unopened;
+    std::set<Value> functions;  // Nothing tells when their variables change, so each digest opens them.
+    const auto find = [&](Value value, Place& place) {
+        const bool is_of_event = is_object(value) && static_cast<EngineAddress>(value) > program_.end_of_image;
+        if (!is_of_event || engine_(tandem_engine_is_scratch, value) != 0) return;
+        if (engine_.kind_of(value) == engine_other) {
+            if (functions.insert(value).second) unopened.emplace_back(value, &place);
+        } else if (const auto known = hashed.objects.find(value); known != hashed.objects.end()) {
+            place.hash.add(known->second.mark);
+        } else {
+            const std::uint64_t mark = std::uint64_t{hashed.digests} << 32U | place.found++;
+            const std::string* const path = &*hashed.paths.emplace(place.path).first;
+            hashed.objects.emplace(engine_.keep(value),
+                                   Hashed::Object{hashed.objects.size(), mark, path, Contents(engine_, value)});
+            unopened.emplace_back(value, &place);
+        }
+    };
+    const auto add = [&](Value value, Place& place) {
+        if (engine_.kind_of(value) == engine_string && hides_from_a_glance(engine_, value)) {
+            const auto [known, is_new] = hashed.long_texts.try_emplace(value);
+            if (is_new) add_exactly(engine_.keep(value), known->second);
+            return place.hash.add(known->second.value());
+        }
+        // The compiler's hash has the code of those methods that are called.
+        const bool is_method = engine_.kind_of(value) == engine_other && is_object(value) &&
+                               place.path.find(".__proto__.") != std::string_view::npos;
+        if (!is_method) add_exactly(value, place.hash);
+        find(value, place);
+    };
+    ++hashed.digests;
+    std::erase_if(touched, [&](Value object) {
+        const auto known = hashed.objects.find(object);
+        return known == hashed.objects.end() || known->second.contents.is_still_that_of(engine_, object) ||
+               catch_up(engine_, known->second.contents, object).is_idle;
+    });
+    std::ranges::sort(touched, {}, [&](Value object) { return hashed.objects.at(object).rank; });
+    for (const Value object : touched) {
+        Place& place = at(*hashed.objects.at(object).path);
+        find(object, place);
+        unopened.emplace_back(object, &place);
+    }
+    // The compiler has a better hash of the function that a handler gives to ctx.state.
+    engine_.kind_of(root) == engine_other ? find(root, at("*")) : add(root, at("*"));
+    for (; !unopened.empty(); unopened.pop_front()) {
+        const auto [object, place] = unopened.front();
+        const std::uint32_t kind = engine_.kind_of(object);
+        if (kind != engine_other && (kind != engine_object || !hides_parts(engine_, object))) {
+            add_parts(hashed.objects.at(object).contents, kind == engine_object, *place, add);
+            continue;
+        }
+        const Value labelled = engine_(tandem_engine_all_parts_of, object);
+        add_parts(Contents(engine_, labelled), /*has_keys=*/true, *place, add);
+        engine_.release(labelled);
+    }
+}
+
+void Digest::add_parts(const Contents& contents, bool has_keys, Place& place,
+                       const std::function<void(Value, Place&)>& add) {
+    constexpr std::size_t fuel_for_a_part = 4;
+    constexpr std::size_t most_fields = 64;  // An object with more is a dictionary.
+    const std::vector<Value>& parts = contents.parts;
+    engine_.burn(fuel_for_a_part * parts.size());
+    if (contents.kind >= engine_typed_array) return add_bytes(contents.bytes, place.hash);
+    const bool has_fields = has_keys && parts.size() <= 2 * most_fields;
+    ++place.opened;
+    if (!has_fields) items_at(place).hash.add(parts.size());
+    for (std::size_t next = 0; next < parts.size(); next += has_keys ? 2 : 1) {
+        const Value part = parts[has_keys ? next + 1 : next];
+        if (has_fields && part == undefined) continue;
+        Place* const field = has_fields ? key_at(place, parts[next]) : nullptr;
+        Place& its = field != nullptr ? *field : items_at(place);
+        if (has_keys) its.hash.add(place.opened);  // Not all objects at one path need have the field.
+        if (has_keys && field == nullptr) add_exactly(parts[next], its.hash);
+        add(part, its);
+    }
+}
+
+void Digest::add_item(Value value) {
+    add_exactly(value, at("").hash);
+}
+
+// All of a value that is no object, or is a constant. Of any other data it adds only the kind.
+void Digest::add_exactly(Value value, detail::ShapeHash& hash) const {
+    if (has_tag(value, engine_tag_name)) return add_name(name_of(engine_, static_cast<EngineName>(value)), hash);
+    if (is_object(value) && engine_(tandem_engine_is_scratch, value) != 0) return;
+    const std::uint32_t kind = engine_.kind_of(value);
+    if (value != hole && kind < engine_object) return add_surface(value, hash);
+    hash.add(kind + program_.constants.hash_of(value));
 }
 
 std::uint32_t Digest::hash_of_whole(Value root) const {
@@ -155,12 +288,11 @@ std::uint32_t Digest::hash_of_whole(Value root) const {
 }
 
 void Digest::add_glance(Value value, detail::ShapeHash& hash) const {
-    constexpr std::uint32_t longest = 128;
     add_package(value, hash);
     if (engine_(tandem_engine_is_scratch, value) != 0) return;  // A replay skips the calls that filled it.
     const std::uint32_t kind = engine_.kind_of(value);
     if (kind == engine_string) {
-        const Value head = engine_(tandem_engine_head_of, value, longest);
+        const Value head = engine_(tandem_engine_head_of, value, longest_glance);
         const bool has_stack = engine_.text_of(head).find(start_of_frame) != std::string::npos;
         if (!has_stack) hash.add(engine_(tandem_engine_length_of, value));
         add_surface(has_stack ? value : head, hash);
@@ -168,7 +300,7 @@ void Digest::add_glance(Value value, detail::ShapeHash& hash) const {
     } else if (kind >= engine_typed_array) {
         const std::string_view bytes = engine_.bytes_at(engine_(tandem_engine_bytes_of, value));
         hash.add(bytes.size());
-        add_bytes(bytes.substr(0, longest), hash);
+        add_bytes(bytes.substr(0, longest_glance), hash);
     } else {
         add_surface(value, hash);
     }

@@ -21,6 +21,7 @@ constexpr bool is_object(Value value) {
 }
 inline constexpr Value undefined = tagged(engine_tag_undefined);
 inline constexpr Value null = tagged(engine_tag_null);
+inline constexpr Value hole = tagged(engine_tag_hole);
 
 // A script has thrown, and the engine holds the exception.
 struct Thrown {};
@@ -38,6 +39,20 @@ public:
 
     // For the host's own work, so that a loop of calls does not meet the node's limit first.
     void burn(std::size_t fuel) const { machine_.raw()->fuel -= static_cast<std::int64_t>(fuel); }
+
+    // For long work, which must not begin unless the event can afford it.
+    void burn_ahead(std::size_t fuel) const {
+        burn(fuel);
+        if (machine_.raw()->fuel < 0) tandem_machine_trap(machine_.raw(), machine_out_of_fuel);
+    }
+
+    // For the checks of a rehearsal, which repeats in one event those that many have made.
+    void at_a_discount(const auto& check) const {
+        constexpr std::int64_t divisor = 4;
+        const std::int64_t before = machine_.raw()->fuel;
+        check();
+        machine_.raw()->fuel = before - (before - machine_.raw()->fuel) / divisor;
+    }
 
     [[nodiscard]] Machine& machine() const { return machine_; }
 

@@ -91,10 +91,14 @@ void Event::take_initial_state(const Class& its_class, State& state) {
     objects_.reset();
 }
 
-void Event::copy_in_and_out(const Class& its_class, State& state) {
+void Event::copy_in_and_out(const Class& its_class, State& state, std::string_view purpose,
+                            std::span<const std::string> units) {
     attend(its_class, state);
-    run("a trial of its state, which every event copies. Keep a large collection in a Store",
-        [&] { take_state(state, read_process(state, 0, &its_class)); });
+    run(purpose, [&] {
+        const Value object = read_process(state, 0, &its_class);
+        for (const std::string& unit : units) objects().read_unit(unit);
+        take_state(state, object);
+    });
 }
 
 void Event::upgrade(const Class& its_class, const Method& hook, State& earlier, State& state) {
@@ -113,7 +117,7 @@ void Event::upgrade(const Class& its_class, const Method& hook, State& earlier, 
         for (const Store& store : std::span(state.stores).first(program_.count_declared_stores(state)))
             vet_entries(program_.shapes, state, store);
     });
-    if (Store* const notes = program_.notes_of(state)) layout.require_same_enumerators(NoteStore(*notes));
+    if (Store* const notes = program_.notes_of(state)) layout.require_same_meanings(NoteStore(*notes));
     if (!program_.has_flows(earlier) || earlier.stores.back().entries.empty()) return;
     if (!program_.has_flows(state)) throw std::runtime_error("an async handler is waiting, and the class now has none");
     state.stores.back().entries = earlier.stores.back().entries;

@@ -4,6 +4,7 @@
 #include "module/rehearsing.hpp"
 #include "script/description.hpp"
 #include "script/event.hpp"
+#include "script/revision.hpp"
 
 extern "C" {
 [[gnu::visibility("hidden")]] extern const char tandem_script_plan[];  // NOLINT(*-avoid-c-arrays)
@@ -124,7 +125,36 @@ void require_room_in_engine(const Class& its_class, std::string_view saved) {
     const std::string_view fields(saved.data(), reader.input().position());
     if (reader.was_small() && fields.size() <= few_bytes) return;
     state.fields = fields;
-    without_node([&](Event& event) { event.copy_in_and_out(its_class, state); });
+    without_node([&](Event& event) {
+        event.copy_in_and_out(its_class, state,
+                              "a trial of its state, which every event copies. Keep a large collection in a Store");
+    });
+}
+
+State after_copying(const State& state, const Revision::Batches& batches, std::string_view purpose) {
+    State copy;
+    Machine::borrow(the_program().image.bytes.size(), [&](Machine& machine) {
+        copy = state;
+        for (const std::vector<std::string>& units : batches)
+            Event(the_program(), machine, nullptr).copy_in_and_out(*class_of(state.type), copy, purpose, units);
+    });
+    return copy;
+}
+
+// A process or a table, which a deploy may have converted.
+void load_and_revise(State& state, std::string_view saved) {
+    const Program& program = the_program();
+    if (!program.load_state(state, saved)) return;
+    const Revision revision(program.shapes, state, NoteStore(*program.notes_of(state)));
+    if (!revision.to_rewrite.empty()) {
+        state = after_copying(state, revision.to_rewrite,
+                              "a field that stored objects have had undeclared. Declare it with the type that it has "
+                              "there, or give the new field another name");
+    }
+    if (revision.to_try.empty()) return;
+    after_copying(state, revision.to_try,
+                  "an object that lies in two places, whose types now disagree. Change both alike, or first let an "
+                  "event or a hook give each place a copy");
 }
 
 void vet_value(TypeId type, std::string_view bytes) {
@@ -190,7 +220,7 @@ struct Convert {
         const Class* const its_class = class_of(type);
         if (its_class == nullptr || !program.has_flows(its_class->initial)) return;
         State state = its_class->initial;
-        program.load_state(state, bytes);
+        load_and_revise(state, bytes);
         rehearse(*its_class, state, nullptr, nullptr);
     }
 
@@ -229,7 +259,7 @@ void save(const void* object, abi::Output* out) noexcept {
 }
 
 Status load_saved(void* object, abi::Bytes saved, abi::Output* error) noexcept {
-    return attempt(error, [&] { the_program().load_state(*static_cast<State*>(object), view(saved)); });
+    return attempt(error, [&] { load_and_revise(*static_cast<State*>(object), view(saved)); });
 }
 
 Status handle(void* object, abi::Context* node, abi::Bytes message, abi::Output* error) noexcept {

@@ -5,7 +5,7 @@
 namespace tandem::script {
 namespace {
 
-enum class Tag : std::uint8_t { nothing, is_null, no, yes, integer, number, text, bigint, object, new_name, name };
+enum class Tag : std::uint8_t { nothing, is_null, no, yes, integer, number, text, bigint, object, new_name, name, gap };
 
 constexpr std::string_view base64 = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
 
@@ -13,6 +13,7 @@ constexpr std::string_view base64 = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopq
 
 void ItemWriter::text(std::string_view text) {
     engine_.burn(text.size() / sizeof(Value));
+    written_.add(text.size());
     number(text.size());
     detail::put_bytes(out_, text.data(), text.size());
 }
@@ -26,6 +27,7 @@ void ItemWriter::item(Value value) {
     const auto payload = static_cast<std::uint32_t>(value);
     engine_.burn(2);
     if (value == undefined || value == null) return begin(value == null ? Tag::is_null : Tag::nothing);
+    if (value == hole) return begin(Tag::gap);
     if (has_tag(value, engine_tag_bool)) return begin(payload != 0 ? Tag::yes : Tag::no);
     if (has_tag(value, engine_tag_int)) {
         begin(Tag::integer);
@@ -91,6 +93,8 @@ Value ItemReader::item() {
             return undefined;
         case Tag::is_null:
             return null;
+        case Tag::gap:
+            return hole;
         case Tag::no:
         case Tag::yes:
             return tagged(engine_tag_bool, tag == Tag::yes ? 1 : 0);
@@ -133,6 +137,20 @@ Edit ItemReader::edit() {
     edit.bytes = text();
     if (!edit.bytes.empty()) edit.offset = number();
     return edit;
+}
+
+std::vector<std::string_view> ItemSkimmer::keys_in_items() {
+    std::vector<std::string_view> keys;
+    for (std::size_t left = in_.count(1); left > 0 && in_.ok(); --left) {
+        const auto tag = static_cast<Tag>(number());
+        if (tag == Tag::integer || tag == Tag::object) number();
+        if (tag == Tag::number) in_.take(sizeof(double));
+        if (tag == Tag::text || tag == Tag::bigint) text();
+        if (tag == Tag::new_name) keys.push_back(names_.emplace_back(text()));
+        if (tag == Tag::name) keys.push_back(names_.at(number()));
+    }
+    if (!in_.ok()) throw Malformed();
+    return keys;
 }
 
 std::string to_letters(std::string_view bytes) {

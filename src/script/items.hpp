@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "script/contents.hpp"
+#include "script/written_bytes.hpp"
 
 namespace tandem::script {
 
@@ -27,6 +28,7 @@ private:
     const Engine& engine_;
     std::function<std::uint64_t(Value)> number_of_;
     detail::Scratch out_;
+    WrittenBytes written_;
     std::unordered_map<Value, std::size_t> names_;  // Each is spelled once.
 };
 
@@ -50,6 +52,21 @@ private:
     detail::Input in_;
     const std::vector<Value>& objects_;
     std::vector<Value> names_;
+};
+
+// Reads the same with no engine, and so makes no values.
+class ItemSkimmer {
+public:
+    explicit ItemSkimmer(std::string_view bytes) : in_(bytes) {}
+
+    std::uint64_t number() { return in_.varint(); }
+    std::string_view text() { return in_.take(in_.count(1)); }
+    // Passes over what `ItemWriter::items` has written, and returns the keys among it.
+    std::vector<std::string_view> keys_in_items();
+
+private:
+    detail::Input in_;
+    std::vector<std::string_view> names_;
 };
 
 // A journal is JSON, so bytes go into it as base64.

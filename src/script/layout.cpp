@@ -1,17 +1,40 @@
 #include "script/layout.hpp"
 
 #include <deque>
+#include <set>
 #include <tandem/kinds.hpp>
+#include <unordered_set>
 
 #include "script/items.hpp"
+#include "script/transcribing.hpp"
 
 namespace tandem::script {
 namespace {
 
 constexpr std::string_view key_of_enumerators = "!";
+constexpr std::string_view key_of_choices = "!=";
 
-bool is_passed_over_in_paths(Kind kind) {
-    return kind == Kind::optional || kind == Kind::list || kind == Kind::set || kind == Kind::map;
+std::vector<std::string> list_enumerators(const Shapes& shapes) {
+    std::set<std::string> all;
+    for (const Shape& shape : shapes.list) {
+        for (const auto& [name, number] : shape.enumerators)
+            all.insert(std::string(shape.enum_name).append(".").append(name) + " = " + std::to_string(number));
+        for (const auto& [name, number] : shape.numbered_members) all.insert(name + " = " + std::to_string(number));
+    }
+    return {all.begin(), all.end()};
+}
+
+// It goes no further than the next struct.
+void add_choices(const Shapes& shapes, TypeId id, const std::string& field, std::vector<std::string>& choices) {
+    std::set<TypeId> seen;
+    for (std::vector<TypeId> left{id}; !left.empty();) {
+        const Shape& shape = shapes[left.back()];
+        const bool is_new = seen.insert(left.back()).second;
+        left.pop_back();
+        if (!is_new || shape.type.kind == Kind::structure) continue;
+        for (const std::string& text : shape.texts) choices.push_back(std::string(field).append(" = ").append(text));
+        for (const description::Part& part : shape.type.parts) left.push_back(part.type);
+    }
 }
 
 }  // namespace
@@ -30,31 +53,6 @@ std::optional<TypeId> type_at(const Shapes& shapes, TypeId id, std::string_view 
 
 namespace {
 
-// Passes over one value, and gives its notes to another cursor.
-void transcribe(const Shapes& shapes, ValueReader& reader, TypeId id, Notes::Cursor& from, Notes::Cursor& to,
-                Width width = Width::compact) {
-    const Shape& shape = shapes[id];
-    const description::Type& type = shape.type;
-    if (is_of_objects(shape)) {
-        const auto [its_id, extra] = from.read_object();
-        to.write_object(its_id, extra == nullptr ? std::nullopt : std::optional(*extra));
-    }
-    if (type.parts.empty() || shape.form == Form::typed_array) return void(reader.read(id, width));
-    if (type.kind == Kind::structure && type.parts.size() > 1) {
-        const Notes::Cursor::Order* const order = from.read_order(type);
-        to.write_order(
-            type, order == nullptr ? std::span<const std::uint32_t>() : std::span(order->places).first(order->named));
-    }
-    const auto enter = [&](std::size_t part) {
-        const Width its_width = type.kind == Kind::list || type.kind == Kind::set ? Width::full : Width::compact;
-        transcribe(shapes, reader, type.parts.at(part).type, from.within(type, part), to.within(type, part), its_width);
-    };
-    if (type.kind == Kind::variant) return enter(reader.input().varint());
-    for (std::size_t left = is_passed_over_in_paths(type.kind) ? reader.input().varint() : 1; left > 0; --left) {
-        for (std::size_t part = 0; part < type.parts.size(); ++part) enter(part);
-    }
-}
-
 void erase_within(NotesByPath& notes, const std::string& path) {
     std::erase_if(notes, [&](const auto& each) { return each.first == path || each.first.starts_with(path + "."); });
 }
@@ -65,6 +63,39 @@ void doubt_undeclared_fields(NotesAtPath& noted) {
             !extra.undeclared.empty() && std::ranges::binary_search(noted.ids, extra.place, {}, &PlacedId::place);
     }
 }
+
+// A copy that an earlier deploy left stale is put right from its object's other copies, so this deploy must leave one.
+class StaleCopies {
+public:
+    void note_dropped(const NotesAtPath& noted) {
+        for (const PlacedId& each : noted.ids) dropped_.insert(each.id);
+    }
+
+    void note_kept(const NotesAtPath& noted) {
+        for (const PlacedId& each : noted.ids) {
+            const auto extra = std::ranges::lower_bound(noted.extras, each.place, {}, &Extra::place);
+            if (extra == noted.extras.end() || extra->place != each.place || extra->undeclared.empty()) {
+                fully_typed_.insert(each.id);
+            } else if (extra->may_be_stale) {
+                stale_.insert(each.id);
+            }
+        }
+    }
+
+    void require_witnesses() const {
+        const auto is_stranded = [&](ObjectId id) { return dropped_.contains(id) && !fully_typed_.contains(id); };
+        if (std::ranges::none_of(stale_, is_stranded)) return;
+        throw std::runtime_error(
+            "the deploy drops a place of an object that also lies in a place of a narrower type, which no event has "
+            "read since an earlier deploy and which would miss what that deploy did to the object. First let an event "
+            "empty the place that is to be dropped, or read the narrower one");
+    }
+
+private:
+    std::unordered_set<ObjectId> dropped_;
+    std::unordered_set<ObjectId> stale_;
+    std::unordered_set<ObjectId> fully_typed_;
+};
 
 // A hook may take the state of a module of 0.6.1, whose notes had only the orders.
 void widen_key_orders(Store& notes) {
@@ -98,11 +129,15 @@ Layout::Layout(const Shapes& shapes, const OwnTypes& own, TypeId state) : shapes
         for (std::size_t place = 0; const description::Part& part : shape.type.parts) {
             const auto [known, is_new] = numbers.emplace(part.type, numbers.size());
             if (is_new) left.emplace_back(part.type, path + step_to(shape.type, place));
+            if (shape.type.kind == Kind::structure) add_choices(shapes, part.type, part.name, choices_);
             hash.add(part.name);
             hash.add(known->second);
             ++place;
         }
     }
+    for (const std::string& choice : choices_) hash.add(choice);
+    all_enumerators_ = list_enumerators(shapes);
+    for (const std::string& member : all_enumerators_) hash.add(member);
     constexpr std::size_t letters_of_the_hash = 8;
     key_.text = "=" + to_letters(encode_value(std::array{hash.value()})).substr(0, letters_of_the_hash);
     orders_ = encode({});
@@ -146,17 +181,24 @@ void Layout::set_orders(NoteStore notes, const EarlierOrders& orders) const {
 void Layout::mark(NoteStore notes, bool has_untyped_numbers) const {
     Store::Entries& entries = notes.entries();
     if (structs_.empty() && entries.empty()) return;
-    if (has_untyped_numbers && !enumerators_.empty()) {
+    if (has_untyped_numbers && !all_enumerators_.empty()) {
         NotesByPath listed;
-        listed[""].orders.push_back(enumerators_);
+        listed[""].orders = {enumerators_, all_enumerators_};
         entries.try_emplace({0, std::string(key_of_enumerators)}, encode_value(listed));
+    }
+    if (!choices_.empty() && notes.has_untyped_units()) {
+        NotesByPath listed;
+        listed[""].orders.push_back(choices_);
+        entries.try_emplace({0, std::string(key_of_choices)}, encode_value(listed));
+    } else if (!choices_.empty()) {
+        entries.erase({0, std::string(key_of_choices)});
     }
     entries.try_emplace(key_, orders_);
     if (structs_.empty() && entries.size() == 1) entries.clear();
 }
 
-void Layout::adopt(State& state, Store& notes, std::string_view saved) const {
-    if (notes.entries.contains(key_)) return;
+bool Layout::adopt(State& state, Store& notes, std::string_view saved) const {
+    if (notes.entries.contains(key_)) return false;
     if (notes.type == own_->key_orders) widen_key_orders(notes);
     const NoteStore kept(notes);
     EarlierOrders orders;
@@ -168,7 +210,7 @@ void Layout::adopt(State& state, Store& notes, std::string_view saved) const {
     if (!notes.entries.empty()) {
         move_between_maps_and_stores(kept, saved);
         revise_units(state, kept);
-        require_same_enumerators(kept);
+        require_same_meanings(kept);
         if (kept.has_lost_held_object()) {
             throw std::runtime_error(
                 "the deploy drops the only place of an object that a waiting handler has, which would miss what other "
@@ -177,6 +219,7 @@ void Layout::adopt(State& state, Store& notes, std::string_view saved) const {
     }
     if (!orders.empty()) set_orders(kept, orders);
     mark(kept, /*has_untyped_numbers=*/false);
+    return true;
 }
 
 // The two have the same bytes, but each entry of a Store is a unit of its own.
@@ -217,23 +260,53 @@ void Layout::move_between_maps_and_stores(NoteStore notes, std::string_view save
 // It forgets dropped fields, since a later field of the same name would inherit their notes.
 void Layout::revise_units(const State& state, NoteStore notes) const {
     std::map<std::pair<TypeId, std::string>, bool> is_dropped;
+    StaleCopies stale_copies;
     for (const std::string& unit : notes.units()) {
         const std::string_view name = NoteStore::store_of(unit);
         if (name == NoteStore::untyped) continue;
         const Store* const store = state.find_store(name);
-        NotesByPath its = store != nullptr || name.empty() ? notes.find(unit) : NotesByPath();
+        NotesByPath its = notes.find(unit);
+        const bool is_gone = store == nullptr && !name.empty();
         const TypeId root = store == nullptr ? state_ : store->type;
         std::erase_if(its, [&](const auto& each) {
             const auto [known, is_new] = is_dropped.try_emplace({root, each.first});
             if (is_new) known->second = !type_at(*shapes_, root, each.first);
-            return known->second;
+            const bool goes = is_gone || known->second;
+            if (goes) stale_copies.note_dropped(each.second);
+            return goes;
         });
         if (name.empty()) {
             for (const Store& each : state.stores) erase_within(its, "." + *each.name);
         }
-        for (auto& [path, noted] : its) doubt_undeclared_fields(noted);
+        for (auto& [path, noted] : its) {
+            stale_copies.note_kept(noted);
+            doubt_undeclared_fields(noted);
+        }
         notes.keep(unit, its);
     }
+    stale_copies.require_witnesses();
+}
+
+void Layout::require_same_meanings(NoteStore notes) const {
+    require_same_choices(notes);
+    require_same_enumerators(notes);
+}
+
+void Layout::require_same_choices(NoteStore notes) const {
+    const auto listed = notes.entries().extract({0, std::string(key_of_choices)});
+    if (listed.empty()) return;
+    NotesByPath earlier = decode_notes(listed.mapped());
+    for (const std::string& choice : earlier[""].orders.at(0)) {
+        if (std::ranges::count(choices_, choice) != 0) continue;
+        const std::string text = encode_value(choice.substr(choice.find(" = ") + 3));  // As ItemWriter spells it.
+        const auto has_it = [&](const std::string& unit) {
+            return notes.find(unit)[""].extras.at(0).undeclared.find(text) != std::string::npos;
+        };
+        if (std::ranges::none_of(notes.units_in(NoteStore::untyped), has_it)) continue;
+        throw std::runtime_error("the choice " + choice +
+                                 " must stay, because an object that only waiting handlers still have may hold it");
+    }
+    mark(notes, /*has_untyped_numbers=*/false);
 }
 
 void Layout::require_same_enumerators(NoteStore notes) const {
@@ -246,10 +319,18 @@ void Layout::require_same_enumerators(NoteStore notes) const {
     };
     if (std::ranges::none_of(notes.units(), has_numbers)) return;
     NotesByPath earlier = decode_notes(listed.mapped());
-    for (const std::string& member : earlier[""].orders.at(0)) {
-        if (std::ranges::count(enumerators_, member) != 0) continue;
+    std::vector<std::string> lost = earlier[""].orders.at(0);
+    std::erase_if(lost, [&](const std::string& member) { return std::ranges::count(enumerators_, member) != 0; });
+    // An undeclared field may have come from a message or a table. Their enums may go, but not change.
+    for (const std::string& member : earlier[""].orders.at(1)) {
+        const std::string its_enum = member.substr(0, member.find('.') + 1);
+        const auto is_of_it = [&](const std::string& each) { return each.starts_with(its_enum); };
+        if (std::ranges::any_of(all_enumerators_, is_of_it) && !std::ranges::binary_search(all_enumerators_, member))
+            lost.push_back(member);
+    }
+    if (!lost.empty()) {
         throw std::runtime_error(
-            "an enum must keep its member " + member + ", because the process has a number that " +
+            "an enum must keep its member " + lost.front() + ", because the process has a number that " +
             "no deploy can convert: in a field that its object's type does not declare, or in an " +
             "object that only waiting handlers still have");
     }

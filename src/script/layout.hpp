@@ -3,7 +3,8 @@
 //
 // The entry "=" and a hash of the type has the usual order of each struct's keys, for which an object needs no note.
 // It stays as it was when the process first had that struct. The entry "!" lists the members of enums, once the process
-// has a number that no type describes, and that a deploy therefore cannot convert.
+// has a number that no type describes, and that a deploy therefore cannot convert. The entry "!=" lists the choices
+// of strings, while there is an object that only waiting handlers still have.
 #pragma once
 
 #include "script/note_store.hpp"
@@ -21,8 +22,10 @@ public:
     Layout(const Shapes& shapes, const OwnTypes& own, TypeId state);
 
     // After the state has been loaded from these bytes. Throws std::runtime_error if that would change its meaning.
-    void adopt(State& state, Store& notes, std::string_view saved) const;
-    void require_same_enumerators(NoteStore notes) const;
+    // Returns whether its notes may have been written for another type.
+    bool adopt(State& state, Store& notes, std::string_view saved) const;
+    // For the values that no type describes.
+    void require_same_meanings(NoteStore notes) const;
 
     [[nodiscard]] EarlierOrders earlier_orders(NoteStore notes) const;
     // After notes have been written.
@@ -33,13 +36,17 @@ private:
     [[nodiscard]] std::string encode(const EarlierOrders& orders) const;
     [[nodiscard]] EarlierOrders resolve(std::string_view encoded) const;
     void move_between_maps_and_stores(NoteStore notes, std::string_view saved) const;
+    void require_same_enumerators(NoteStore notes) const;
+    void require_same_choices(NoteStore notes) const;
     void revise_units(const State& state, NoteStore notes) const;
 
     const Shapes* shapes_;
     const OwnTypes* own_;
     TypeId state_;
     std::vector<std::pair<TypeId, std::string>> structs_;  // Those with an order, and a path to each.
-    std::vector<std::string> enumerators_;
+    std::vector<std::string> enumerators_;                 // Of the state, such as "off = 0".
+    std::vector<std::string> all_enumerators_;             // Of messages and tables too, such as "Mode.off = 0".
+    std::vector<std::string> choices_;                     // Such as "stage = paid", for a field of that name.
     StoreKey key_;
     std::string orders_;  // The entry for a process that has had no other type.
 };

@@ -22,8 +22,19 @@ ObjectId id_at_start_of(std::string_view text) {
     return id;
 }
 
+std::string_view after_id(std::string_view text) {
+    return text.substr(1 + text.at(0) - '0');
+}
+
 StoreKey key_for(char kind, ObjectId id, std::string_view rest = {}) {
     return {0, (kind + spell_id(id)).append(rest)};
+}
+
+Loop loop_in(const StoreKey& key, std::string_view notes) {
+    const std::string_view both = std::string_view(key.text).substr(1);
+    const ObjectId id = id_at_start_of(both);
+    const auto handler = static_cast<std::int64_t>(id_at_start_of(after_id(both)));
+    return {id, handler, decode_notes(notes)[""].objects.at(0)};
 }
 
 std::vector<ObjectId> stale_ids_in(const NotesByPath& notes) {
@@ -89,6 +100,19 @@ void NoteStore::keep(std::string_view unit, const NotesByPath& notes) {
     }
 }
 
+void NoteStore::forget_store(std::string_view store) {
+    const std::string start = unit_name(store, {});
+    const auto units = with_prefix(start);
+    entries_->erase(units.begin(), units.end());
+    for (const char* const kind : {"#", "?"}) {
+        const auto index = with_prefix(kind);
+        for (auto each = index.begin(); each != index.end();) {
+            const std::string_view unit = after_id(std::string_view(each->first.text).substr(1));
+            each = unit.starts_with(start) ? entries_->erase(each) : std::next(each);
+        }
+    }
+}
+
 std::vector<std::string> NoteStore::units_in(std::string_view store) const {
     std::vector<std::string> units;
     for (const auto& [key, notes] : with_prefix(unit_name(store, {}))) units.push_back(key.text);
@@ -98,7 +122,7 @@ std::vector<std::string> NoteStore::units_in(std::string_view store) const {
 std::vector<std::string> NoteStore::units() const {
     std::vector<std::string> units;
     for (const auto& [key, notes] : *entries_) {
-        if (key.text.find_first_of("#?&%=!") != 0) units.push_back(key.text);
+        if (key.text.find_first_of("#?&%^=!") != 0) units.push_back(key.text);
     }
     return units;
 }
@@ -134,6 +158,17 @@ bool NoteStore::holds_any(std::int64_t handler) const {
     return entries_->contains(key_for('&', handler));
 }
 
+std::vector<ObjectId> NoteStore::held_or_stale() const {
+    std::vector<ObjectId> ids;
+    for (const char* const kind : {"%", "?"}) {
+        for (const auto& [key, notes] : with_prefix(kind)) {
+            const ObjectId id = id_at_start_of(std::string_view(key.text).substr(1));
+            if (ids.empty() || ids.back() != id) ids.push_back(id);
+        }
+    }
+    return ids;
+}
+
 bool NoteStore::has_lost_held_object() const {
     if (!is_any_held()) return false;
     std::vector<ObjectId> in_plain_fields = ids_in(find(plain_fields));
@@ -162,8 +197,34 @@ NotesAtPath NoteStore::let_go(std::int64_t handler) {
     return held;
 }
 
+std::vector<Loop> NoteStore::loops_over(ObjectId id) const {
+    std::vector<Loop> loops;
+    for (const auto& [key, notes] : with_prefix(key_for('^', id).text)) loops.push_back(loop_in(key, notes));
+    return loops;
+}
+
+void NoteStore::keep(const Loop& loop) {
+    NotesByPath notes;
+    notes[""].objects.push_back(loop.stayed);
+    entries_->insert_or_assign(key_for('^', loop.id, spell_id(loop.handler)), encode_value(notes));
+}
+
+std::optional<Loop> NoteStore::take_loop(ObjectId id, std::int64_t handler) {
+    const auto entry = entries_->extract(key_for('^', id, spell_id(handler)));
+    return entry.empty() ? std::nullopt : std::optional(loop_in(entry.key(), entry.mapped()));
+}
+
+void NoteStore::forget_handlers() {
+    if (!is_any_held()) return;
+    for (const std::string& unit : units_in(untyped)) keep(unit, {});
+    for (const char* const kind : {"&", "%", "^"}) {
+        const auto all = with_prefix(kind);
+        entries_->erase(all.begin(), all.end());
+    }
+}
+
 void NoteStore::copy_holds_to(NoteStore& other) const {
-    for (const char* const kind : {"&", "%", "!"}) {
+    for (const char* const kind : {"&", "%", "^", "!"}) {
         const auto all = with_prefix(kind);
         other.entries_->insert(all.begin(), all.end());
     }

@@ -22,14 +22,15 @@ TANDEM_FIELDS(PlacedId, place, id)
 
 struct Extra {
     std::uint32_t place = 0;
-    std::uint8_t traits = 0;    // As in engine/interface.h.
-    std::string constant;       // Its label, if the object is one of the module's. See constants.hpp.
-    std::string undeclared;     // The fields that its type lacks. See untyped.hpp.
-    std::vector<ObjectId> ids;  // Within those.
-    bool has_numbers = false;   // Likewise. A number may be a member of an enum.
-    bool may_be_stale = false;  // A deploy may have converted or dropped those fields in a copy of a wider type.
+    std::uint8_t traits = 0;           // As in engine/interface.h.
+    std::string constant;              // Its label, if the object is one of the module's. See constants.hpp.
+    std::string undeclared;            // The fields that its type lacks. See untyped.hpp.
+    std::vector<ObjectId> ids;         // Within those.
+    bool has_numbers = false;          // Likewise. A number may be a member of an enum.
+    bool may_be_stale = false;         // A deploy may have converted or dropped those fields in a copy of a wider type.
+    std::vector<std::uint32_t> holes;  // Of an array.
 };
-TANDEM_FIELDS(Extra, place, traits, constant, undeclared, ids, has_numbers, may_be_stale)
+TANDEM_FIELDS(Extra, place, traits, constant, undeclared, ids, has_numbers, may_be_stale, holes)
 
 struct NotesAtPath {
     std::vector<std::vector<std::string>> orders;
@@ -106,6 +107,9 @@ private:
 
 // The places of a struct's fields: first those that are named, in that order, and then any that a deploy has added.
 std::vector<std::uint32_t> places_of(const description::Type& type, const std::vector<std::string>& names);
+inline bool is_passed_over_in_paths(Kind kind) {
+    return kind == Kind::optional || kind == Kind::list || kind == Kind::set || kind == Kind::map;
+}
 // Such as ".total". It is empty for a part of any other type than a struct, a variant or a tuple.
 std::string step_to(const description::Type& holder, std::size_t part);
 std::vector<ObjectId> ids_in(const NotesByPath& notes);

@@ -11,7 +11,7 @@ constexpr std::size_t fuel_for_an_id = 60;
 }  // namespace
 
 Objects::Objects(const Program& program, const Engine& engine, State& state, const Layout& layout,
-                 const std::unordered_set<Value>& of_tables)
+                 const TableObjects& of_tables)
     : program_(program), engine_(engine), of_tables_(of_tables) {
     bind(state, layout);
 }
@@ -57,6 +57,11 @@ void Objects::read_plain_fields(Value process) {
     ValueReader reader(shapes, state_->fields, engine_, notes.start(), this);
     Misfit::within([&] { return shapes[state_->type].type.name; },
                    [&] { reader.read_fields(state_->type, state_->field_count(shapes), process); });
+    settle();
+}
+
+void Objects::read_unit(const std::string& name) {
+    load(name);
     settle();
 }
 
@@ -114,9 +119,28 @@ bool Objects::erase(Store& store, const StoreKey& key) {
 }
 
 void Objects::clear(Store& store) {
-    const std::vector<std::string> noted = notes_.units_in(NoteStore::store_of(name_of(store, {})));
-    for (const std::string& name : noted) rescue(name);
-    for (const std::string& name : noted) notes_.keep(name, {});
+    constexpr std::size_t fuel_for_an_entry = 5;
+    constexpr std::size_t fuel_for_a_unit = 150;
+    constexpr std::size_t fuel_for_a_note = 7;
+    const std::string name(NoteStore::store_of(name_of(store, {})));
+    engine_.burn_ahead(fuel_for_an_entry * store.entries.size());
+    const std::vector<std::string> noted = notes_.units_in(name);
+    // One pass over all notes costs far less for each than finding a unit's own in the index.
+    if (const std::size_t for_a_pass = fuel_for_a_note * notes_.entries().size();
+        for_a_pass < fuel_for_a_unit * noted.size()) {
+        engine_.burn_ahead(for_a_pass);
+        for (const ObjectId id : notes_.held_or_stale()) {
+            engine_.burn_ahead(fuel_for_an_id);
+            for (const std::string& unit : unloaded_units_of(id)) {
+                if (NoteStore::store_of(unit) == name) read_unit(unit);
+            }
+        }
+        notes_.forget_store(name);
+    } else {
+        engine_.burn_ahead(fuel_for_a_unit * noted.size());
+        for (const std::string& unit : noted) rescue(unit);
+        for (const std::string& unit : noted) notes_.keep(unit, {});
+    }
     std::erase_if(loaded_, [&](const auto& each) { return each.second.store == &store; });
     store.entries.clear();
 }
@@ -126,9 +150,7 @@ void Objects::clear(Store& store) {
 void Objects::rescue(const std::string& name) {
     if ((!notes_.is_any_held() && !has_stale_copies_) || loaded_.contains(name)) return;
     const auto is_needed = [&](ObjectId id) { return notes_.is_held(id) || notes_.has_stale_copy(id); };
-    if (std::ranges::none_of(ids_in(notes_.find(name)), is_needed)) return;
-    load(name);
-    settle();
+    if (std::ranges::any_of(ids_in(notes_.find(name)), is_needed)) read_unit(name);
 }
 
 Value Objects::list_loaded_entries() const {
@@ -142,6 +164,15 @@ Value Objects::list_loaded_entries() const {
             engine_(tandem_engine_add, list, part, undefined);
     }
     return list;
+}
+
+NotesAtPath Objects::let_go(std::int64_t handler) {
+    NotesAtPath held = notes_.let_go(handler);
+    if (!notes_.has_loops()) return held;
+    for (const PlacedId& each : held.ids) {
+        if (const std::optional<Loop> loop = notes_.take_loop(each.id, handler)) own_loops_.emplace(each.id, *loop);
+    }
+    return held;
 }
 
 void Objects::take_back(const std::vector<PlacedId>& held, const std::vector<Value>* numbered) {
@@ -169,6 +200,11 @@ Value Objects::find_read(ObjectId id, TypeId type) {
 Value Objects::meet(Notes::Cursor::Noted noted, TypeId type, Value fresh) {
     if (const Extra* const extra = noted.extra) {
         if (!extra->undeclared.empty()) add_untyped_fields(*extra, fresh);
+        // A deploy may have turned the `undefined` of such a place into a `null`.
+        for (const std::uint32_t place : extra->holes) {
+            if (engine_.kind_of(fresh) == engine_array && engine_.item(fresh, place) == undefined)
+                engine_(tandem_engine_put, fresh, tagged(engine_tag_int, place), hole);
+        }
         if (extra->traits != 0) engine_(tandem_engine_set_traits, fresh, extra->traits);
         const Value constant = program_.constants.original_of(engine_, extra->constant, fresh, unsure_constants_);
         if (constant != undefined) return engine_.keep(constant);
@@ -289,9 +325,20 @@ void Objects::settle() {
         }
         if (!edit.removed.empty()) std::ignore = apply(engine_, edit, object);
     }
+    const bool has_loops = !unsettled_.empty() && (!own_loops_.empty() || notes_.has_loops());
     for (const ObjectId id : std::exchange(unsettled_, {})) {
+        if (has_loops) follow_loops(id);
         if (lies_elsewhere(id)) watch(id);
     }
+}
+
+void Objects::follow_loops(ObjectId id) {
+    const Value object = known_.at(id).object;
+    if (!has_serials(engine_.kind_of(object))) return;
+    if (const auto own = own_loops_.find(id); own != own_loops_.end())
+        renew_entries(engine_, object, own->second.stayed);
+    for (const Loop& loop : notes_.loops_over(id))
+        loops_.emplace_back(loop, engine_(tandem_engine_serial_at, object, loop.stayed));
 }
 
 void Objects::watch(ObjectId id) {

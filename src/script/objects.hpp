@@ -11,20 +11,22 @@
 
 #include "script/layout.hpp"
 #include "script/object_counts.hpp"
+#include "script/table_objects.hpp"
 #include "script/untyped.hpp"
 
 namespace tandem::script {
 
 class Objects {
 public:
-    // An object of a table is frozen only so that a write has a line, and what a process keeps of it is a copy.
+    // An object of a table is frozen only so that a write has a line. Each place that is given one keeps its own copy.
     Objects(const Program& program, const Engine& engine, State& state, const Layout& layout,
-            const std::unordered_set<Value>& of_tables);
+            const TableObjects& of_tables);
     Objects(const Objects&) = delete;
     Objects& operator=(const Objects&) = delete;
     ~Objects() = default;
 
     void read_plain_fields(Value process);
+    void read_unit(const std::string& name);
     // An object that the script has had stays here until `save`, since it may be changed in place.
     Value get(Store& store, const StoreKey& key);
     void set(Store& store, const StoreKey& key, Value value);
@@ -32,7 +34,7 @@ public:
     void clear(Store& store);
 
     // The id of each object that the handler had, by its number, and the `keys` of `hold`. Call `take_back` next.
-    NotesAtPath let_go(std::int64_t handler) { return notes_.let_go(handler); }
+    NotesAtPath let_go(std::int64_t handler);
     // Before the plain fields are read. Unless `numbered` is null, each id goes to the object of that number, which is
     // then brought up to date.
     void take_back(const std::vector<PlacedId>& held, const std::vector<Value>* numbered);
@@ -66,12 +68,18 @@ public:
         const std::string* constant;
         std::uint32_t traits;
         bool is_wider;  // It has fields that its type does not describe.
+        std::vector<std::uint32_t> holes;
+
+        [[nodiscard]] bool needs_extra() const {
+            return constant != nullptr || traits != 0 || is_wider || !holes.empty();
+        }
     };
     [[nodiscard]] const std::string* label_of_constant(Value object) const;
     [[nodiscard]] std::uint32_t traits_of(Value object) const;
     [[nodiscard]] bool is_surveying() const { return is_surveying_; }
     // In the survey. False if all that the object holds has been counted already.
     bool count(const Written& written, bool is_in_constant);
+    WrittenBytes& written_bytes() { return written_bytes_; }
     void need_notes() { needs_notes_ = true; }
     void note(const Written& written, Notes::Cursor& cursor);
 
@@ -112,6 +120,8 @@ private:
     void load_witnesses(ObjectId id);
     void settle();
     void watch(ObjectId id);
+    void follow_loops(ObjectId id);
+    void save_loops();
     void rescue(const std::string& name);
     void pull_in(ObjectId id);
     void house(Value object);
@@ -124,7 +134,7 @@ private:
 
     const Program& program_;
     const Engine& engine_;
-    const std::unordered_set<Value>& of_tables_;
+    const TableObjects& of_tables_;
     State* state_ = nullptr;
     const Layout* layout_ = nullptr;
     Store no_notes_;  // For a class that can hold no object.
@@ -145,6 +155,10 @@ private:
     std::vector<Watched> watched_;
     std::unordered_map<Value, ObjectId> owners_;  // Of those within.
 
+    std::map<ObjectId, Loop> own_loops_;  // Of the handler that resumes, until their objects have been loaded.
+    // Those of other handlers, each with the serial number of the first entry that it has yet to be told of.
+    std::vector<std::pair<Loop, std::uint32_t>> loops_;
+
     Value process_ = undefined;  // From the survey on.
     bool had_plain_notes_ = false;
     NotesByPath plain_orders_;
@@ -154,6 +168,7 @@ private:
     std::vector<std::pair<std::uint32_t, Value>> held_;
     NotesAtPath notes_of_held_;
     std::vector<std::pair<Value, Value>> homeless_;  // Each, and the object that stands for its untyped unit.
+    WrittenBytes written_bytes_;
     bool is_surveying_ = true;
     bool needs_notes_ = false;  // More than the survey has written.
     bool has_untyped_numbers_ = false;

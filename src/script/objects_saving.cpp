@@ -23,8 +23,8 @@ void copy_orders(const Shapes& shapes, TypeId from, TypeId to, const std::map<Ty
 
 bool Objects::count(const Written& written, bool is_in_constant) {
     if (written.object == process_) throw Misfit("plain data", "the process itself. Store a copy of its fields");
-    needs_notes_ |= written.constant != nullptr || written.traits != 0 || written.is_wider;
-    if (is_in_constant) return true;
+    needs_notes_ |= written.needs_extra();
+    if (is_in_constant || of_tables_.contains(written.object)) return true;
     if (const auto id = witnesses_.empty() ? ids_.end() : ids_.find(written.object); id != ids_.end())
         witnesses_.erase({id->second, written.type});
     ObjectCounts::Count& count = counts_[written.object];
@@ -40,6 +40,7 @@ bool Objects::count(const Written& written, bool is_in_constant) {
 void Objects::count_untyped(const Untyped& untyped) {
     needs_notes_ = true;
     for (const Value object : untyped.objects()) {
+        if (of_tables_.contains(object)) continue;
         ObjectCounts::Count& count = counts_[object];
         if (count.times++ != 0) continue;
         count.type = no_type;
@@ -49,8 +50,8 @@ void Objects::count_untyped(const Untyped& untyped) {
 
 void Objects::note(const Written& written, Notes::Cursor& cursor) {
     const ObjectId id = counts_.find(written.object).id;
-    if (written.constant == nullptr && written.traits == 0 && !written.is_wider) return cursor.write_object(id);
-    Extra extra{.traits = static_cast<std::uint8_t>(written.traits)};
+    if (!written.needs_extra()) return cursor.write_object(id);
+    Extra extra{.traits = static_cast<std::uint8_t>(written.traits), .holes = written.holes};
     if (written.constant != nullptr) extra.constant = *written.constant;
     if (written.is_wider)
         describe(Untyped(program_, engine_, written.object, program_.shapes.field_names[written.type], false), extra);
@@ -61,6 +62,7 @@ void Objects::describe(const Untyped& untyped, Extra& extra) {
     untyped.write(
         extra, [&](Value object) { return counts_.find(object).id; }, [&](Value object) { return traits_of(object); });
     has_untyped_numbers_ |= extra.has_numbers;
+    written_bytes_.add(extra.undeclared.size());
 }
 
 NotesByPath Objects::write_plain_fields(bool takes_notes) {
@@ -210,6 +212,18 @@ void Objects::give_ids() {
     }
 }
 
+void Objects::save_loops() {
+    for (auto& [loop, serial] : loops_) {
+        loop.stayed = engine_(tandem_engine_count_entries_before, known_.at(loop.id).object, serial);
+        notes_.keep(loop);
+    }
+    for (const auto& [number, object] : held_) {
+        if (!has_serials(engine_.kind_of(object)) || engine_(tandem_engine_is_in_loop, object) == 0) continue;
+        notes_.keep(
+            {counts_.find(object).id, handler_, engine_(tandem_engine_count_entries_before, object, UINT32_MAX)});
+    }
+}
+
 void Objects::save() {
     const bool has_notes = needs_notes_ || !known_.empty();
     if (has_notes) give_ids();
@@ -220,6 +234,7 @@ void Objects::save() {
     }
     for (const auto& [number, object] : held_) notes_of_held_.ids.push_back({number, counts_.find(object).id});
     notes_.hold(handler_, std::exchange(notes_of_held_, {}));
+    save_loops();
 
     is_surveying_ = false;
     notes_.keep(NoteStore::plain_fields,

@@ -90,9 +90,13 @@ Program::Program(std::string_view encoded_plan) {
     plan.code = std::string();
 }
 
-void Program::load_state(State& state, std::string_view saved) const {
+bool Program::load_state(State& state, std::string_view saved) const {
     state.load(shapes, saved);
-    if (Store* const notes = notes_of(state)) layouts.at(state.type).adopt(state, *notes, saved);
+    Store* const notes = notes_of(state);
+    if (notes == nullptr) return false;
+    // A deploy may have dropped them.
+    if (!has_flows(state) || state.stores.back().entries.empty()) NoteStore(*notes).forget_handlers();
+    return layouts.at(state.type).adopt(state, *notes, saved);
 }
 
 const Origin* Program::origin_at(std::uint32_t line, std::uint32_t column) const {

@@ -44,7 +44,8 @@ struct Program {
     }
 
     // A process, a table or the state that a hook takes. It throws as Layout::adopt does, and Malformed.
-    void load_state(State& state, std::string_view saved) const;
+    // Returns whether its notes may have been written for another type.
+    bool load_state(State& state, std::string_view saved) const;
 
     // Of a place in the bundle. Null for what the bundler has put before all files.
     [[nodiscard]] const Origin* origin_at(std::uint32_t line, std::uint32_t column) const;

@@ -9,22 +9,25 @@ namespace tandem::script {
 namespace {
 
 constexpr std::size_t fuel_for_a_node = 30;
-constexpr std::uint32_t mark_of_a_view = 127;  // In place of a kind.
+// These come before a kind.
+constexpr std::uint32_t mark_of_a_view = 127;
+constexpr std::uint32_t mark_of_a_table = 126;
 constexpr std::string_view unnamed_object =
     "ctx.state shares an object that it can reach only through an iterator, a bound function, a promise or the like, "
     "so a replay could not find it again. Keep it in a variable";
+
+constexpr std::string_view unseen_buffer =
+    "ctx.state makes a typed array over a buffer of its handler's, so a replay could not give them the same bytes. "
+    "Make "
+    "the array outside ctx.state, or keep a copy from slice";
 
 [[noreturn]] void stray() {
     throw std::invalid_argument("it no longer has the objects that it shares with the process");
 }
 
-// The others are looked into by `parts_of`, whose labels are names wherever there are any.
+// The others are looked into by `all_parts_of`, whose labels are names wherever there are any.
 bool goes_by_places(std::uint32_t kind) {
     return kind == engine_array || kind == engine_map || kind == engine_set;
-}
-
-Value parts_of(const Engine& engine, Value holder) {
-    return engine(tandem_engine_parts_of, holder, 0, INT32_MAX, /*opens_image=*/0);
 }
 
 std::vector<Value> keys_in(const Contents& object) {
@@ -36,21 +39,22 @@ std::vector<Value> keys_in(const Contents& object) {
 }  // namespace
 
 void Sharing::follow_ways(ItemReader& in, Value use) {
-    Value holder = undefined;
+    std::pair<Value, bool> listed{undefined, false};
     std::vector<Value> parts;
     std::size_t next = 0;  // The ways into one holder come in the order of its parts.
     for (std::size_t left = in.number(); left > 0; --left) {
         const std::size_t number = in.number();
         if (number > numbered_.size()) throw Malformed();
-        const Value its_holder = number == 0 ? use : numbered_[number - 1];
-        const bool has_places = goes_by_places(engine_.kind_of(its_holder));
-        if (std::exchange(holder, its_holder) != its_holder)
-            parts = Contents(engine_, has_places ? holder : parts_of(engine_, holder)).parts;
+        const Value holder = number == 0 ? use : numbered_[number - 1];
+        if (!is_object(holder)) throw Malformed();
         Value label = in.item();
+        const bool has_places = has_tag(label, engine_tag_int) && goes_by_places(engine_.kind_of(holder));
+        if (const std::pair wanted(holder, has_places); std::exchange(listed, wanted) != wanted)
+            parts = Contents(engine_, has_places ? holder : engine_(tandem_engine_all_parts_of, holder)).parts;
         if (has_tag(label, engine_tag_name))
             label = engine_(tandem_engine_string_of_name, static_cast<EngineName>(label));
         Value object = undefined;
-        if (has_places && has_tag(label, engine_tag_int) && static_cast<std::uint32_t>(label) < parts.size())
+        if (has_places && static_cast<std::uint32_t>(label) < parts.size())
             object = parts[static_cast<std::uint32_t>(label)];
         for (std::size_t tried = 0; !has_places && object == undefined && tried < parts.size(); tried += 2, next += 2) {
             next %= parts.size();
@@ -61,8 +65,7 @@ void Sharing::follow_ways(ItemReader& in, Value use) {
     }
 }
 
-Value Sharing::make_again(ItemReader& in, bool is_rehearsal) {
-    const auto kind = static_cast<std::uint32_t>(in.number());
+Value Sharing::make_again(ItemReader& in, std::uint32_t kind, bool is_rehearsal) {
     if (kind == mark_of_a_view) {
         const Value base = in.object();
         const std::size_t offset = in.number();
@@ -83,11 +86,18 @@ Value Sharing::make_again(ItemReader& in, bool is_rehearsal) {
 Value Sharing::replay(std::string_view exchange, Value use, bool is_rehearsal) {
     ItemReader in(engine_, program_.to_bigint, exchange, numbered_);
     follow_ways(in, use);
-    for (std::size_t left = in.number(); left > 0; --left) numbered_.push_back(make_again(in, is_rehearsal));
+    std::vector<Value> of_tables;
+    for (std::size_t left = in.number(); left > 0; --left) {
+        const auto first = static_cast<std::uint32_t>(in.number());
+        const auto kind = first == mark_of_a_table ? static_cast<std::uint32_t>(in.number()) : first;
+        numbered_.push_back(make_again(in, kind, is_rehearsal));
+        if (first == mark_of_a_table) of_tables.push_back(numbered_.back());
+    }
     for (std::size_t left = in.number(); left > 0; --left) {
         const Value object = in.object();
         if (!apply(engine_, in.edit(), object)) stray();
     }
+    for (const Value object : of_tables) of_tables_.add(engine_, object);
     return engine_.keep(in.item());
 }
 
@@ -113,7 +123,9 @@ bool Sharing::rejoin(Objects& objects, std::int64_t handler, const std::function
     const NotesAtPath held = objects.let_go(handler);
     for (const auto& [number, id] : held.ids) {
         if (number >= numbered_.size() || find_node(numbered_[number]) != nullptr) stray();
-        add_node(numbered_[number]).number = number;
+        Node& node = add_node(numbered_[number]);
+        node.number = number;
+        node.was_held = true;
     }
     if (nodes_.empty()) return false;
     objects.take_back(held.ids, &numbered_);
@@ -211,7 +223,7 @@ void Sharing::link_views(const Objects& objects) {
         if (node.contents.kind >= engine_typed_array)
             arrays.push_back({span_of(engine_, node.object), node.made_in.has_value(), node.object});
     }
-    if (arrays.empty()) return;
+    if (arrays.empty() && walked_.empty()) return;
     for (const Value stored : objects.typed_arrays()) {
         if (find_node(stored) == nullptr) arrays.push_back({span_of(engine_, stored), true, stored});
     }
@@ -221,10 +233,21 @@ void Sharing::link_views(const Objects& objects) {
         if (each.span.size == 0) continue;
         if (base == nullptr || each.span.end() > base->span.end()) {
             base = &each;
+            if (each.is_new) require_own_buffer(each.object);
+        } else if (!each.is_new && find_node(base->object) == nullptr) {
+            throw Trap(std::string(unseen_buffer));
         } else if (each.is_new && (find_node(each.object) != nullptr || find_node(base->object) != nullptr)) {
             link_view(each.object, base->object);
         }
     }
+}
+
+// A replay gives it bytes of its own, which the handler's DataView or ArrayBuffer would not reach.
+void Sharing::require_own_buffer(Value array) const {
+    const auto walked = walked_.empty() ? walked_.end() : walked_.find(engine_.get(array, "buffer"));
+    if (walked == walked_.end()) return;
+    const Node* const node = find_node(array);
+    if (node == nullptr || walked->second <= node->made_in) throw Trap(std::string(unseen_buffer));
 }
 
 void Sharing::link_view(Value view, Value base) {
@@ -232,6 +255,7 @@ void Sharing::link_view(Value view, Value base) {
         if (Node* const known = find_node(array)) return *known;
         // It needs no edit. The handler cannot see it, and gets its bytes when it resumes.
         Node& node = add_node(array);
+        node.is_unseen = true;
         node.made_in = exchanges_.size() - 1;
         exchanges_.back().made.push_back(&node);
         return node;
@@ -243,6 +267,7 @@ void Sharing::link_view(Value view, Value base) {
     if (!whole.made_in || !part.made_in || whole.made_in < part.made_in) return;
     std::erase(exchanges_[*whole.made_in].made, &whole);
     whole.made_in = part.made_in;
+    whole.is_unseen = true;
     std::vector<Node*>& made = exchanges_[*part.made_in].made;
     made.insert(made.begin(), &whole);
 }
@@ -250,6 +275,7 @@ void Sharing::link_view(Value view, Value base) {
 // Notes the way to each object that the function can reach, or that the handler has put into one that has a node.
 void Sharing::look(Value use) {
     exchanges_.emplace_back();
+    writes_.begin_step();
     const std::size_t known = nodes_.size();
     if (use != undefined) look_into(nullptr, use);
     for (std::size_t place = 0; place < nodes_.size(); ++place) {
@@ -257,7 +283,10 @@ void Sharing::look(Value use) {
         const bool has_changed = place < known && node.contents.kind != engine_other &&
                                  !node.contents.is_still_that_of(engine_, node.object);
         if (has_changed) {
-            node.contents = Contents(engine_, node.object);
+            touched_.push_back(node.object);
+            // The function may use this write, even if it then takes the object out of the process.
+            node.is_needed |=
+                writes_.add(node.object, catch_up(engine_, node.contents, node.object)) && use != undefined;
             node.is_opaque = engine_(tandem_engine_hides_some, node.object) != 0;
         }
         if (has_changed || node.hides_objects || place >= known) look_into(&node, node.object);
@@ -283,9 +312,11 @@ void Sharing::look_into(Node* holder, Value object) {
             if (is_object(parts[place]))
                 add_if_new(holder, has_places ? tagged(engine_tag_int, place) : parts[place - 1], parts[place]);
         }
+        if (const Value prototype = engine_(tandem_engine_local_prototype_of, object); prototype != undefined)
+            add_if_new(holder, engine_.string("__proto__"), prototype);
         return;
     }
-    const Value labelled = parts_of(engine_, object);
+    const Value labelled = engine_(tandem_engine_all_parts_of, object);
     const std::vector<Value> parts = Contents(engine_, labelled).parts;
     for (std::size_t place = 0; place < parts.size(); place += 2) add_if_new(holder, parts[place], parts[place + 1]);
     engine_.release(labelled);
@@ -298,6 +329,8 @@ Watch Sharing::begin_call(Value use) {
     const auto is_left_out = [&](Value object) {
         Node* const node = find_node(object);
         if (node == nullptr) unnamed_.insert(object);
+        if (node == nullptr || (node->is_opaque && node->watched_in == 0))
+            walked_.emplace(object, exchanges_.size() - 1);
         return node != nullptr &&
                (!node->is_opaque || std::exchange(node->watched_in, exchanges_.size()) == exchanges_.size());
     };
@@ -311,6 +344,17 @@ Watch Sharing::begin_call(Value use) {
     return in_reach;
 }
 
+Value Sharing::digest(Value use, bool is_rehearsal) {
+    Digest digest(program_, engine_);
+    if (!digest.add_nearest_parts(use)) return digest.to_value();
+    if (is_rehearsal) {
+        engine_.at_a_discount([&] { digest.add_all_parts(use, hashed_, hashed_.list()); });
+    } else {
+        digest.add_all_parts(use, hashed_, std::exchange(touched_, {}));
+    }
+    return digest.to_value();
+}
+
 void Sharing::end_call(Value process) {
     process_ = process;
     record_changes(/*has_watched_opaque=*/true);
@@ -321,10 +365,10 @@ void Sharing::record_changes(bool has_watched_opaque) {
     for (Node& node : nodes_) {
         if (node.contents.kind == engine_other || (node.is_opaque && has_watched_opaque)) continue;
         if (node.contents.is_still_that_of(engine_, node.object)) continue;
-        const Contents earlier = std::exchange(node.contents, Contents(engine_, node.object));
         const Edit& edit =
-            exchanges_.back().edits.emplace_back(&node, edit_between(engine_, earlier, node.contents)).second;
+            exchanges_.back().edits.emplace_back(&node, catch_up(engine_, node.contents, node.object)).second;
         node.is_needed = true;
+        touched_.push_back(node.object);
         given.insert(given.end(), edit.removed.begin(), edit.removed.end());
         given.insert(given.end(), edit.added.begin(), edit.added.end());
     }
@@ -369,7 +413,8 @@ void Sharing::share(std::vector<Value> values) {
 std::vector<std::pair<std::uint32_t, Value>> Sharing::number_nodes(const Objects& objects) {
     std::vector<Node*> held;
     const auto hold = [&](Node* node) {
-        if (node == nullptr || node->contents.kind == engine_other || std::exchange(node->is_held, true)) return;
+        if (node == nullptr || node->contents.kind == engine_other || of_tables_.contains(node->object)) return;
+        if (std::exchange(node->is_held, true)) return;
         held.push_back(node);
         node->is_needed = has_had_objects_ = true;
     };
@@ -408,6 +453,7 @@ std::string Sharing::encode(const Exchange& exchange) const {
     }
     out.number(exchange.made.size());
     for (const Node* const node : exchange.made) {
+        if (of_tables_.contains(node->object)) out.number(mark_of_a_table);
         if (node->base != nullptr) {
             out.number(mark_of_a_view);
             out.number(node->base->number.value());
@@ -426,6 +472,43 @@ std::string Sharing::encode(const Exchange& exchange) const {
     }
     out.item(exchange.result.value_or(undefined));
     return std::string(out.view());
+}
+
+std::vector<std::uint32_t> Sharing::list_fillings() const {
+    std::vector<std::uint32_t> fillings;
+    for (const Exchange& exchange : exchanges_) {
+        std::uint32_t filling = 0;
+        for (const auto& [node, edit] : exchange.edits) {
+            if (node->made_in == fillings.size() || (edit.added.empty() && edit.bytes.empty())) continue;
+            const auto is_given = [&](Value part) {
+                return is_object(part) && find_node(part)->made_in == fillings.size();
+            };
+            filling = std::max(filling, node->is_held && std::ranges::none_of(edit.added, is_given) ? 1U : 2U);
+        }
+        fillings.push_back(filling);
+    }
+    return fillings;
+}
+
+Writes::Shared Sharing::list_shared() const {
+    Writes::Shared shared;
+    const auto add = [&](const Node& node) {
+        if (node.contents.kind != engine_other && !node.is_unseen)
+            shared.emplace_back(node.number.value(), node.object);
+    };
+    for (const Node& node : nodes_) {
+        if (node.was_held || node.is_held) add(node);
+    }
+    // Nothing tells which of the others the process had for a while, where a later call could see them.
+    for (std::size_t place = 0; place + 2 < exchanges_.size(); ++place) {
+        for (const std::vector<Node*>* const list : {&exchanges_[place].found, &exchanges_[place].made}) {
+            for (const Node* const node : *list) {
+                if (!node->is_held) add(*node);
+            }
+        }
+    }
+    std::ranges::sort(shared);
+    return shared;
 }
 
 std::vector<std::string> Sharing::save(Objects& objects, std::int64_t handler, Value process) {

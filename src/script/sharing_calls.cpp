@@ -13,8 +13,13 @@ public:
             {"replayExchange", &run<SharingCall, &SharingCall::replay_exchange>},
             {"rejoin", &run<SharingCall, &SharingCall::rejoin>},
             {"callWithProcess", &run<SharingCall, &SharingCall::call_with_process>},
+            {"digestUse", &run<SharingCall, &SharingCall::digest_use>},
             {"handOver", &run<SharingCall, &SharingCall::hand_over>},
             {"saveToWait", &run<SharingCall, &SharingCall::save_to_wait>},
+            {"listFillings", &run<SharingCall, &SharingCall::list_fillings>},
+            {"listShared", &run<SharingCall, &SharingCall::list_shared>},
+            {"rehearseEvent", &run<SharingCall, &SharingCall::rehearse_event>},
+            {"digestWrites", &run<SharingCall, &SharingCall::digest_writes>},
             {"saveProcess", &run<SharingCall, &SharingCall::save_process>},
             {"hasHadObjects", &run<SharingCall, &SharingCall::has_had_objects>},
             {"holdsAny", &run<SharingCall, &SharingCall::holds_any>},
@@ -27,8 +32,10 @@ public:
 
 private:
     Sharing& sharing() {
-        return event_.sharing_ ? *event_.sharing_ : event_.sharing_.emplace(event_.program_, engine_);
+        if (!event_.sharing_) event_.sharing_.emplace(event_.program_, engine_, event_.objects_of_tables_);
+        return *event_.sharing_;
     }
+    [[nodiscard]] bool is_rehearsal() const { return event_.node_ == nullptr; }
     std::int64_t next_handler() { return static_cast<std::int64_t>(next_number()); }
 
     Value process() {
@@ -39,7 +46,48 @@ private:
     Value replay_exchange() {
         const std::string exchange = from_letters(next_text());
         engine_.burn(exchange.size() / 2);
-        return sharing().replay(exchange, next(), /*is_rehearsal=*/event_.node_ == nullptr);
+        Writes& writes = sharing().writes();
+        if (is_rehearsal()) engine_.at_a_discount([&] { writes.end_step(); });
+        if (exchange.empty()) return undefined;
+        const Value result = sharing().replay(exchange, next(), is_rehearsal());
+        if (is_rehearsal()) engine_.at_a_discount([&] { writes.pass_exchange(sharing().numbered()); });
+        return result;
+    }
+
+    [[nodiscard]] Value array_of(const std::vector<std::uint32_t>& numbers) const {
+        const Value array = engine_(tandem_engine_new_collection, engine_array);
+        for (const std::uint32_t number : numbers) engine_(tandem_engine_add, array, engine_.number(number), undefined);
+        return array;
+    }
+
+    Value list_fillings() { return array_of(sharing().list_fillings()); }
+
+    Value list_shared() {
+        std::vector<std::uint32_t> ranges;
+        for (const auto& [number, object] : sharing().list_shared()) {
+            if (ranges.empty() || ranges.back() != number) ranges.insert(ranges.end(), {number, number});
+            ++ranges.back();
+        }
+        return array_of(ranges);
+    }
+
+    Value rehearse_event() {
+        const std::vector<Value> ranges = Contents(engine_, next()).parts;
+        std::vector<std::uint32_t> numbers;
+        for (std::size_t place = 0; place + 1 < ranges.size(); place += 2) {
+            const auto end = static_cast<std::uint32_t>(engine_.number_of(ranges[place + 1]));
+            for (auto number = static_cast<std::uint32_t>(engine_.number_of(ranges[place])); number < end; ++number)
+                numbers.push_back(number);
+        }
+        sharing().forget_digests();
+        sharing().writes().begin_event(std::move(numbers));
+        engine_.at_a_discount([&] { sharing().writes().pass_exchange(sharing().numbered()); });
+        return undefined;
+    }
+
+    Value digest_writes() {
+        Writes& writes = sharing().writes();
+        return writes.take_digest(is_rehearsal() ? writes.watched() : sharing().list_shared());
     }
 
     Value rejoin() {
@@ -76,6 +124,8 @@ private:
         in_reach.add(engine_, next());
         return call_watched(next(), in_reach);
     }
+
+    Value digest_use() { return sharing().digest(next(), is_rehearsal()); }
 
     Value hand_over() {
         sharing().hand_over(next());

@@ -60,6 +60,15 @@ void Untyped::write(Extra& extra, const std::function<ObjectId(Value)>& id_of,
     extra.undeclared = out.view();
 }
 
+std::vector<std::string_view> Untyped::names_of_fields(const Extra& extra) {
+    ItemSkimmer in(extra.undeclared);
+    const std::size_t records = std::min<std::size_t>(in.number(), extra.undeclared.size());
+    for (std::size_t left = records; left > 0; --left)
+        std::ignore = std::tuple{in.number(), in.number(), in.number(), in.text(), in.text()};
+    for (std::size_t left = records + 1; left > 0; --left) in.keys_in_items();
+    return in.keys_in_items();
+}
+
 void Untyped::read(const Program& program, const Engine& engine, const Extra& extra, Value object, const Meet& meet,
                    Constants::Unsure& unsure) {
     struct Read {

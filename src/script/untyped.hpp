@@ -28,6 +28,8 @@ public:
     static void read(const Program& program, const Engine& engine, const Extra& extra, Value object, const Meet& meet,
                      Constants::Unsure& unsure);
 
+    static std::vector<std::string_view> names_of_fields(const Extra& extra);
+
 private:
     struct Record {
         Value object;

@@ -1,5 +1,6 @@
 #include <atomic>
 #include <future>
+#include <thread>
 
 #include "support/outcomes.hpp"
 #include "support/test_cluster.hpp"
@@ -218,6 +219,32 @@ TEST(DrainedBox, IsAwaitedByTheStatusAndMakesNoMajority) {
     cluster.wait_healthy();
     EXPECT_EQ(cluster.tandem({"status", "--wait", "--timeout", "1"}).status, 1);
     EXPECT_THAT(cluster.tandem({"recover", "b1", "b2", "b3"}), fails_with("3 of the 5 boxes: a majority"));
+}
+
+// Their copies are out of date, but a recovery could have gone on from them.
+TEST(KnownBugLastCopy, IsKeptByReplacedBoxesThatReturnWhileNoMemberLives) {
+    TestCluster cluster({.module = TALLY_MODULE, .boxes = 7, .shards = 14});
+    ASSERT_EQ(cluster.tandem({"spares", "0"}).status, 0);
+    cluster.wait_healthy();
+    std::vector<std::string> on_returning_boxes;
+    for (int key = 0; key < 60; ++key) {
+        const std::string name = fmt::format("tally/{}", key);
+        cluster.send(name, "Add", R"({"amount":7})");
+        if (std::ranges::max(cluster.boxes_of(name)) >= 5) on_returning_boxes.push_back(name);
+    }
+    for (const BoxId id : {5, 6}) cluster.kill(id);
+    const auto has_left_them = [&](const std::string& name) { return std::ranges::max(cluster.boxes_of(name)) < 5; };
+    ASSERT_TRUE(eventually([&] { return std::ranges::all_of(on_returning_boxes, has_left_them); }));
+    cluster.wait_healthy();
+    std::this_thread::sleep_for(std::chrono::seconds(3));  // Until the map has no word of them in any shard.
+    for (const BoxId id : {1, 2, 3, 4}) cluster.freeze(id);
+    for (const BoxId id : {1, 2, 3, 4}) cluster.kill(id);
+    for (const BoxId id : {5, 6}) cluster.start(id);
+    std::this_thread::sleep_for(std::chrono::seconds(3));
+    ASSERT_TRUE(eventually([&] { return cluster.tandem({"recover", "b1", "b2", "b3", "b4", "--yes"}).status == 0; }));
+    cluster.wait_healthy();
+    const std::string left = cluster.tandem({"export", "tally/"}).out;
+    for (const std::string& name : on_returning_boxes) ASSERT_THAT(left, testing::HasSubstr('"' + name + '"'));
 }
 
 }  // namespace

@@ -373,6 +373,44 @@ TEST_F(Knocks, ThatEtcdFailsToServeShowNoSilence) {
     EXPECT_TRUE(eventually([&] { return has_ended.load(); }));
 }
 
+class KnownBugUnsteadyEtcd : public UnhelpfulEtcd {
+protected:
+    ServiceResponse pass_on(const ServiceRequest& request) try {
+        if (stalls && ++requests % 3 == 0) std::this_thread::sleep_for(std::chrono::milliseconds(1300));
+        const rest::Response answer =
+            rest::Connection({}, url, patience).call({"POST", request.target, request.body}, patience);
+        return {static_cast<int>(answer.status), answer.body};
+    } catch (const rest::Unreachable&) {
+        return {0};
+    }
+
+    std::atomic<bool> stalls = false;
+    std::atomic<unsigned> requests = 0;
+};
+
+// journal/bugs/knock-lost-beside-a-swap.md
+TEST_F(KnownBugUnsteadyEtcd, ThatStallsEveryThirdRequestLetsAMajorityBeNamedAsGone) {
+    start_etcd("--enable-grpc-gateway=true");
+    const HttpService front([this](const ServiceRequest& request) { return pass_on(request); });
+    const FreePorts box_ports{3 * ports_per_box};
+    std::vector<std::string> words{"init", "--dir", scratch / "cluster", "--nodes=1", "--etcd=" + front.url()};
+    for (const BoxAddress& each : loopback_boxes(3, box_ports.first()))
+        words.push_back(fmt::format("--box={}=127.0.0.1:{}", each.name, each.port));
+    ASSERT_THAT(run_tandem(words), prints());
+    LocalCluster cluster({.folder = scratch / "cluster", .program = tandem_program()});
+    cluster.start_all();
+    cluster.wait_healthy();
+    for (const BoxId gone : {0, 1}) cluster.kill(gone);
+    stalls = true;
+    rest::Connection left(cluster.cluster_file(), cluster.endpoint(2), patience);
+    rest::Response answer;
+    ASSERT_TRUE(eventually([&] {
+        answer = left.call({"POST", "/v1/recover", R"({"gone":["b0","b1"]})"}, patience);
+        return answer.body.find("is running, so it is not gone") == std::string::npos;
+    }));
+    EXPECT_TRUE(answer.ok()) << answer.body;
+}
+
 TEST_F(UnhelpfulEtcd, OneThatIsFullIsNotFlooded) {
     start_etcd("--quota-backend-bytes=1");
     connect();

@@ -125,7 +125,7 @@ private:
 class SavedFolders : public SavedData {
 protected:
     void SetUp() override {
-        if (!is_of_previous_release() && !HAS_GIT_HISTORY) GTEST_SKIP() << "this checkout has no git history";
+        if (is_old() && !HAS_GIT_HISTORY) GTEST_SKIP() << "this checkout has no git history";
         unpack();
         const std::string identity = os::read_file(folder() / "b0.data/lane-0/identity");
         const std::uint64_t cluster_id = storage::parse_any_block(identity).value().header.place.cluster;
@@ -138,7 +138,8 @@ protected:
     }
 
     static bool is_of_0_4() { return release() == "0.4.0"; }
-    static bool is_of_previous_release() { return release() == previous_version; }
+    static bool is_of_this_release() { return release() == program_version(); }
+    static bool is_old() { return release() != previous_version && !is_of_this_release(); }
     static std::string release() {
         if (GetParam() == "format-2") return "0.4.0";
         return GetParam() == "format-3" ? "0.5.0" : GetParam().substr(GetParam().find('-') + 1);
@@ -166,9 +167,9 @@ protected:
     static void expect_migrated(std::list<Program> runs) {
         for (Program& run : runs) EXPECT_THAT(run.finish(), prints("can open the data"));
     }
-    // A folder of the previous release must open without it.
+    // A folder of this release or the previous one must open without it.
     void migrate_if_old() {
-        if (is_of_previous_release()) return;
+        if (!is_old()) return;
         ASSERT_THAT(run_tandem({"migrate", "--dir", folder()}), prints("Migrated."));
     }
 
@@ -200,8 +201,9 @@ protected:
         }
         if (!is_of_0_4()) expect_what_format_3_added();
         expect_ledgers();
-        // The boxes can still go back to the previous release.
-        EXPECT_EQ(client().get("/v1/status").at("protocol"), newest_protocol - 1);
+        // The boxes of an earlier release can still go back to the previous one.
+        EXPECT_EQ(client().get("/v1/status").at("protocol"),
+                  is_of_this_release() ? newest_protocol : newest_protocol - 1);
         EXPECT_THAT(serialize(client().get("/v1/tokens")), HasSubstr("consoles"));
         for (const BoxId box : cluster().boxes()) {
             const std::string identity = os::read_file(cluster().data(box) / "lane-0/identity");
@@ -217,7 +219,7 @@ protected:
             const std::string log = os::read_file(cluster().log(box));
             EXPECT_THAT(log, Not(HasSubstr("damaged")));
             // The earlier releases left no stamp.
-            if (is_of_previous_release()) continue;
+            if (!is_old()) continue;
             EXPECT_THAT(log, Not(HasSubstr("a copy of its data folder")));
         }
     }
@@ -230,7 +232,7 @@ private:
         std::map<std::string, std::string> values{
             {"name", cluster().name(box)},
             {"id", fmt::format("{:016x}", config.cluster_id)},
-            {"admin_token", is_of_previous_release() ? config.admin_token : cluster().cluster_file().token},
+            {"admin_token", is_old() ? cluster().cluster_file().token : config.admin_token},
             {"sealing_key", config.sealing_key},
             {"ca", config.keys.ca},
             {"certificate", config.keys.certificate},

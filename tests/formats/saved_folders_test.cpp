@@ -52,10 +52,12 @@ TEST_P(SavedBackups, AreRestoredWhole) {
 
 // 0.4.0 and 0.5.0 wrote the first two.
 INSTANTIATE_TEST_SUITE_P(Format, SavedFolders,
-                         testing::Values("format-2", "format-3", "folders-0.5.1", "folders-0.6.0", "folders-0.6.1"),
+                         testing::Values("format-2", "format-3", "folders-0.5.1", "folders-0.6.0", "folders-0.6.1",
+                                         "folders-0.7.0"),
                          name_of_archive);
 INSTANTIATE_TEST_SUITE_P(Format, SavedBackups,
-                         testing::Values("backup-0.5.0", "backup-0.5.1", "backup-0.6.0", "backup-0.6.1"),
+                         testing::Values("backup-0.5.0", "backup-0.5.1", "backup-0.6.0", "backup-0.6.1",
+                                         "backup-0.7.0"),
                          name_of_archive);
 
 }  // namespace

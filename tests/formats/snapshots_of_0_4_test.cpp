@@ -43,42 +43,65 @@ std::vector<std::string> saved_after(const NodeOptions& options, ShardId id, con
     return saved;
 }
 
-// Each snapshot that a box has of it, with the entries of all boxes.
-std::map<Position, Holdings> beginnings_of(const std::filesystem::path& cluster, ShardId shard) {
-    std::map<Position, Holdings> beginnings;
+// The snapshot of it that each box would begin from, with the entries of all boxes.
+std::vector<Holdings> beginnings_of(const std::filesystem::path& cluster, ShardId shard) {
+    std::vector<Holdings> beginnings;
     std::string entries;
     for (const char* data : {"b0.data", "b1.data", "b2.data"}) {
         const storage::Past past = storage::read_past(cluster / data, shard);
         entries += past.entries;
-        for (const auto& [position, file] : past.snapshots) beginnings[position] = past.read_snapshot(position);
+        const auto newest = std::ranges::max_element(
+            past.snapshots, {}, [](const auto& each) { return std::pair(each.second, each.first); });
+        if (newest != past.snapshots.end()) beginnings.push_back(past.read_snapshot(newest->first));
     }
-    for (auto& [position, disk] : beginnings) disk.entries = entries;
+    for (Holdings& disk : beginnings) disk.entries = entries;
     return beginnings;
 }
 
-class KnownBugSnapshotsOf04 : public SavedFolders {};
-
-TEST_P(KnownBugSnapshotsOf04, LeadToOneStateWhicheverACopyBeginsFrom) {
-    ASSERT_NO_FATAL_FAILURE(migrate_if_old());
-    const MapPtr map = stored_map(0);
-    const NodeOptions options{.shard_count = map->shard_count(),
-                              .first_module = parse_module_hash(map->modules.first),
-                              .modules = modules_for_debugging_in(folder() / "b0.data/modules")};
-    std::size_t replays = 0;
-    for (ShardId shard = 0; shard < map->shard_count(); ++shard) {
-        std::set<std::vector<std::string>> states;
-        for (const auto& [position, disk] : beginnings_of(folder(), shard)) {
-            const std::optional<Chain> chain = chain_to({&disk, 1}, furthest_position({&disk, 1}));
-            if (!chain) continue;
-            states.insert(saved_after(options, shard, *chain));
-            ++replays;
+class SnapshotsOf04 : public SavedFolders {
+protected:
+    // Only while no box runs.
+    std::vector<ShardId> find_shards_with_unlike_copies() {
+        const MapPtr map = stored_map(0);
+        const NodeOptions options{.shard_count = map->shard_count(),
+                                  .first_module = parse_module_hash(map->modules.first),
+                                  .modules = modules_for_debugging_in(folder() / "b0.data/modules")};
+        std::vector<ShardId> unlike;
+        for (ShardId shard = 0; shard < map->shard_count(); ++shard) {
+            std::set<std::vector<std::string>> states;
+            const std::vector<Holdings> beginnings = beginnings_of(folder(), shard);
+            EXPECT_EQ(beginnings.size(), boxes);
+            for (const Holdings& disk : beginnings)
+                states.insert(saved_after(options, shard, chain_to({&disk, 1}, furthest_position({&disk, 1})).value()));
+            if (states.size() != 1) unlike.push_back(shard);
         }
-        EXPECT_EQ(states.size(), 1U) << "shard " << shard;
+        return unlike;
     }
-    EXPECT_GT(replays, map->shard_count());
+};
+
+TEST_P(SnapshotsOf04, LeadToOneStateWhicheverACopyBeginsFrom) {
+    ASSERT_NO_FATAL_FAILURE(migrate_if_old());
+    const std::vector<ShardId> unlike = find_shards_with_unlike_copies();
+    ASSERT_FALSE(unlike.empty());
+    start_all(tandem_program());
+    ASSERT_THAT(command({"upgrade"}), prints("protocol"));
+    for (const ShardId shard : unlike) {
+        const std::string alert = fmt::format("the copy of shard {} is fetched again", shard);
+        ASSERT_TRUE(eventually([&] { return testing::Value(command({"status"}).out, HasSubstr(alert)); }));
+    }
+    // Two copies of a shard are fetched one after the other, and the cluster is healthy in between.
+    EXPECT_TRUE(eventually([&] {
+        cluster().wait_healthy();
+        cluster().stop_all();
+        const bool are_alike = find_shards_with_unlike_copies().empty();
+        start_all(tandem_program());
+        return are_alike;
+    }));
+    for (const char* name : {"ledger/a", "ledger/b", "ledger/c", "ledger/d"})
+        EXPECT_EQ(inspect(name).at("state").at("total"), total);
 }
 
-INSTANTIATE_TEST_SUITE_P(, KnownBugSnapshotsOf04, testing::Values("format-2"), name_of_archive);
+INSTANTIATE_TEST_SUITE_P(, SnapshotsOf04, testing::Values("format-2"), name_of_archive);
 
 }  // namespace
 }  // namespace tandem::support

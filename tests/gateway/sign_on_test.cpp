@@ -350,6 +350,17 @@ TEST_F(SignOnAtATerminal, APersonSignsInAndTheirTokenIsRenewed) {
     EXPECT_THAT(run({"whoami"}).err, HasSubstr("tandem login"));
 }
 
+TEST_F(SignOnAtATerminal, ARenewalThatLacksItsIdTokenDoesNotEndTheSignIn) {
+    provider.steer("/life", {{"seconds", short_life}});
+    ASSERT_EQ(sign_in({"login"}, "ann+ops").status, 0);
+    const std::string first = run({"login", "token"}).out;
+    provider.steer("/id-tokens", {{"omits", true}});
+    await_expiry(first.substr(0, first.size() - 1));
+    ASSERT_TRUE(support::eventually([&] { return testing::Value(run({"whoami"}).err, HasSubstr("no signed token")); }));
+    provider.steer("/id-tokens", {{"omits", false}});
+    EXPECT_THAT(run({"whoami"}).out, HasSubstr("user:ann"));
+}
+
 TEST_F(SignOnAtATerminal, APersonSignsInWithABrowserElsewhere) {
     EXPECT_EQ(sign_in({"login", "--device"}, "ann+north").status, 0);
     provider.steer("/leave");

@@ -6,6 +6,7 @@
 
 #include "kafka/mock_registry.hpp"
 #include "kafka/plant_rig.hpp"
+#include "tools/kafka/avro/decoder.hpp"
 #include "tools/kafka/avro/registry.hpp"
 
 namespace tandem::support {
@@ -149,6 +150,48 @@ TEST_F(KafkaAvro, AFieldThatADeployHasRemovedIsDroppedOnlyWhenAsked) {
     const auto out = start(words);
     ASSERT_TRUE(eventually([&] { return kafka.count("tallies") == 1; }));
     EXPECT_EQ(registry.at(1).first, kafka.name("tallies") + "-Tally");
+}
+
+TEST_F(KafkaAvro, AFieldThatWasDroppedIsWrittenAgainOnceADeployHasBroughtItBack) {
+    run(cluster, {"deploy", SUBSTATIONS_WITH_NOTES});
+    run(cluster, {"consumer", "set", "books", "--prefix", "substation/"});
+    cluster.send("substation/a", "Sample", "{}");
+    run(cluster, {"deploy", SUBSTATIONS, "--drop", "Tally.note"});
+    const auto out = start({"out", "--consumer", "books", "--topic", "tallies", "--drop-lost-fields"});
+    ASSERT_TRUE(eventually([&] { return kafka.count("tallies") == 1; }));
+    run(cluster, {"deploy", SUBSTATIONS_WITH_NOTES});
+    cluster.send("substation/a", "Sample", "{}");
+    ASSERT_TRUE(eventually([&] { return kafka.count("tallies") == 2; }));
+    EXPECT_THAT(kafka.read("tallies").back().value, HasSubstr("noted"));
+}
+
+TEST_F(KafkaAvro, ARecordThatWasCopiedForItsSchemaIsNotAppliedOnceTheRegistryHasThat) {
+    kafka.write("samples", {{"a", kafka::avro::frame_for(1) + "\2"}});
+    const auto first = start(reading("Ping", {"--refused-to", "bad", "--name", "pings"}));
+    ASSERT_TRUE(eventually([&] { return kafka.count("bad") == 1; }));
+    const std::string late = R"({"to":"substation/a","type":"Retire","producer":"pings:0","seq":1,"after":0,)"
+                             R"("position":0})";
+    cluster.client().call({"POST", "/v1/inputs", late + '\n'});  // As a bridge that finds it valid would.
+    EXPECT_FALSE(state_of("a").at("is_retired").as_bool());
+}
+
+TEST(KnownBugAvroUnits, ARecordFromBeforeADeployKeepsTheUnitOfItsTime) {
+    MockRegistry registry;
+    const RealKafka kafka({{"bills", 1}});
+    TestCluster cluster({.module = BILLS, .boxes = 3});
+    run(cluster, {"consumer", "set", "books", "--prefix", "account/"});
+    cluster.send("account/a", "Close", "{}");
+    run(cluster, {"deploy", FINER_BILLS});
+    const auto out =
+        start_bridge(cluster, kafka,
+                     {"out", "--consumer", "books", "--topic", "bills", "--format", "avro", "--schema-registry",
+                      registry.url(), "--config", kafka.file_with("schema.registry.basic.auth.user.info=me:secret")});
+    ASSERT_TRUE(eventually([&] { return kafka.count("bills") == 1; }));
+    const std::string value = kafka.read("bills").at(0).value;
+    const kafka::avro::Framed bill = kafka::avro::unframe(value).value_or(kafka::avro::Framed{});
+    const std::string schema = registry.at(bill.schema_id).second;
+    const bool is_in_millis = schema.find("timestamp-millis") != std::string::npos;
+    EXPECT_EQ(kafka::avro::Decoder(schema).to_json(bill.value), is_in_millis ? R"({"at":1000})" : R"({"at":1000000})");
 }
 
 TEST_F(KafkaAvro, TheRecordsTimeReplacesThatOfItsValue) {

@@ -1,4 +1,5 @@
 // Avro's values as JSON and back, with no broker.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <random>
@@ -71,6 +72,31 @@ TEST(Avro, RefusesARecordThatClaimsTooMuch) {
              {R"("long")", "\2\2"}}) {
         EXPECT_THROW(json_of(schema, bytes), BadValue) << schema;
     }
+}
+
+struct Tariff {
+    float euros = 0;
+    std::pair<int, int> day;
+    std::pair<int, int> night;
+};
+TANDEM_FIELDS(Tariff, euros, day, night)
+
+Encoder encoder_of_tariffs() {
+    const auto module = std::make_shared<const schema::Schema>(client::describe<Tariff>());
+    return {module, module->messages().at(0).type};
+}
+
+TEST(Avro, RoundsNoDoubleToAFloat) {
+    Encoder encoder = encoder_of_tariffs();
+    std::string bytes;
+    for (const char* euros : {"0.1", "12345679", "1e-45", "3.4028235e38", R"("NaN")"})
+        EXPECT_EQ(encoder.append(fmt::format(R"({{"euros":{}}})", euros), bytes), "");
+    EXPECT_THROW(encoder.append(R"({"euros":12345678.91})", bytes), BadValue);
+}
+
+// Otherwise a field that a deploy adds would rename the type of a later one, and the registry would refuse that.
+TEST(Avro, NamesATupleAfterEachFieldThatHasIt) {
+    EXPECT_THAT(encoder_of_tariffs().schema(), testing::AllOf(HasSubstr("Tariff_day"), HasSubstr("Tariff_night")));
 }
 
 TEST(Avro, WritesEveryKindOfFieldAndBearsDamageToIt) {

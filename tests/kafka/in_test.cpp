@@ -210,6 +210,41 @@ TEST(KafkaIn, ReadsThePartitionsThatItsTopicGains) {
     EXPECT_TRUE(eventually([&] { return sum_over_homes(cluster, "readings") == 10; }));
 }
 
+TEST(KafkaIn, GivesEveryRecordToEachOfTwoClustersThatRunOneCommand) {
+    const RealKafka kafka({{"readings", 2}});
+    TestCluster live({.module = PLANT, .boxes = 3});
+    TestCluster drill({.module = PLANT, .boxes = 3});
+    const std::array bridges{bridge_readings(live, kafka), bridge_readings(drill, kafka)};
+    const auto write_and_await = [&](int round) {
+        for (int home = 0; home < 10; ++home) kafka.write("readings", {reading(std::to_string(home), round)});
+        return eventually([&] {
+            return sum_over_homes(live, "readings") == 10 * round && sum_over_homes(drill, "readings") == 10 * round;
+        });
+    };
+    ASSERT_TRUE(write_and_await(1));
+    EXPECT_TRUE(write_and_await(2)) << "both have joined by now";
+}
+
+TEST(KafkaIn, RefusesAProtocolOfGroupsThatGivesAPartitionTwice) {
+    const RealKafka kafka({{"readings", 1}});
+    const TestCluster cluster({.module = PLANT, .boxes = 3});
+    const auto bridge = bridge_readings(cluster, kafka, {"--config", kafka.file_with("group.protocol=consumer")});
+    EXPECT_THAT(expect_failure(*bridge), HasSubstr("group.protocol must be classic"));
+}
+
+TEST(KafkaCutOff, LeavesItsPartitionsToABridgeThatHasACluster) {
+    const RealKafka kafka({{"readings", 2}});
+    TestCluster lost({.module = PLANT, .boxes = 3});
+    TestCluster sound({.module = PLANT, .boxes = 3});
+    const auto cut_off = bridge_readings(lost, kafka, {"--name", "meters"});  // That name is both bridges' group.
+    ASSERT_TRUE(eventually([&] { return position_of(lost, "meters:1:to") != 0; }));
+    const auto other = bridge_readings(sound, kafka, {"--name", "meters"});
+    ASSERT_TRUE(eventually([&] { return position_of(sound, "meters:begun") != 0; }));
+    lost.stop_all();
+    for (int home = 0; home < 10; ++home) kafka.write("readings", {reading(std::to_string(home), 1)});
+    EXPECT_TRUE(eventually([&] { return sum_over_homes(sound, "readings") == 10; }));
+}
+
 TEST(KafkaIn, TakesNoMarkerForALagOrAGap) {
     const RealKafka kafka({{"readings", 1}});
     TestCluster cluster({.module = PLANT, .boxes = 3});

@@ -329,6 +329,32 @@ TEST_F(KafkaWriters, OfARestoredClusterGoOnFromThoseOfTheOneThatWasBackedUp) {
     expect_each_once_in_order(5, 3);
 }
 
+// The restored cluster knows neither the branch of the last note, nor its parent.
+TEST_F(KafkaWriters, OfAClusterThatIsRestoredToBeforeTwoBlackoutsMarkTheirRepeatsAndMoveNoKey) {
+    const TempFolder backup;
+    give_orders(cluster, 20);
+    run(cluster, {"backup", "--to", backup / "b"});
+    for (int blackout = 0; blackout < 2; ++blackout) {
+        cluster.stop_all();
+        cluster.start_all();
+        give_orders(cluster, 1);
+    }
+    const auto first = start();
+    ASSERT_TRUE(is_acknowledged());
+    stop(*first);
+    cluster.stop_all();
+    kafka.grow("orders", 2);
+
+    TestCluster restored({.module = PLANT, .boxes = 3});
+    run(restored, {"restore", "--from", backup / "b"});
+    run(restored, {"release"});
+    const auto next = start_at(restored);
+    ASSERT_TRUE(eventually([&] { return backlog_of(restored) == 0 && kafka.count("orders") == 42; }));
+    const auto is_marked = [](const KafkaRecord& record) { return record.headers.contains("tandem-perhaps-repeated"); };
+    EXPECT_EQ(std::ranges::count_if(kafka.read("orders"), is_marked), 20);
+    EXPECT_EQ(kafka.offsets_of("orders", 1).end, 0);
+}
+
 TEST_F(KafkaWriters, OfAConsumerThatWasMadeAnewLeaveNothingOut) {
     auto bridge = start();
     give_orders(cluster, 1);

@@ -143,10 +143,8 @@ TEST_F(KafkaLostTail, StopsARunningBridgeThoughAMarkerLiesAtItsLandmark) {
     EXPECT_TRUE(has_applied(5));
 }
 
-using KnownBugKafkaLostTail = KafkaLostTail;
-
 // Two new records get the lost offsets, and are deleted unread. That is a gap, which must stop the bridge.
-TEST_F(KnownBugKafkaLostTail, IsNoticedThoughItWasRefilledAndDeleted) {
+TEST_F(KafkaLostTail, IsNoticedThoughItWasRefilledAndDeleted) {
     write("old", 3);
     const std::uintmax_t synced = std::filesystem::file_size(segment());
     write("old", 2);
@@ -154,8 +152,73 @@ TEST_F(KnownBugKafkaLostTail, IsNoticedThoughItWasRefilledAndDeleted) {
     cut_power(synced);
     write("new", 3);
     kafka.expire("readings", 5);
-    const auto bridge = start();
-    EXPECT_FALSE(has_applied(6));
+    EXPECT_THAT(expect_failure(*start()), testing::AllOf(HasSubstr("gone unread"), HasSubstr("--accept-gap")));
+    EXPECT_TRUE(has_applied(5));
+    auto bridge = start({"--accept-gap"});
+    ASSERT_TRUE(has_applied(6));
+    stop(*bridge);
+    write("new", 1);
+    bridge = start();
+    EXPECT_TRUE(has_applied(7));
+}
+
+TEST_F(KafkaLostTail, IsNotSuspectedIfABridgeHasSeenTheRecordsOutlastOneLeaderAndExpireBeforeTheNext) {
+    write("old", 3);
+    auto bridge = start();
+    ASSERT_TRUE(has_applied(3));
+    const std::uint64_t first_epoch = position_of(cluster, "meters:0:epoch");
+    cut_power(std::filesystem::file_size(segment()));
+    ASSERT_TRUE(eventually([&] { return position_of(cluster, "meters:0:epoch") > first_epoch; }));
+    kafka.expire("readings");
+    const std::string expired = "/v1/producers/meters:0:expired?process=home%2Fkafka-bridge-0";
+    ASSERT_TRUE(eventually([&] { return cluster.client().get(expired).at("next") == 4; }));
+    stop(*bridge);
+    RealKafka::broker().kill();
+    RealKafka::broker().start();
+    write("new", 2);
+    bridge = start();
+    EXPECT_TRUE(has_applied(5));
+}
+
+// A cut takes each shard at another moment, so it can have inputs and lack the landmark that was stored before them.
+struct KafkaTailAtACut : KafkaLostTail {
+    // Returns the size of the log before those inputs' records.
+    std::uintmax_t restore_with_two_unmarked_inputs() {
+        write("old", 3);
+        const std::uintmax_t synced = std::filesystem::file_size(segment());
+        read_and_stop(3);
+        write("old", 2);
+        for (const int seq : {4, 5}) {
+            const std::string line = fmt::format(
+                R"({{"to":"home/old","type":"Reading","body":{},"producer":"meters:0","seq":{},"after":0,"position":3}})",
+                reading("old", 1).value, seq);
+            EXPECT_EQ(cluster.client().ask({"POST", "/v1/inputs", line}).at("status"), "saved");
+        }
+        const TempFolder backup;
+        run(cluster, {"backup", "--to", backup / "b"});
+        run(restored, {"restore", "--from", backup / "b"});
+        run(restored, {"release"});
+        return synced;
+    }
+    std::unique_ptr<Program> start_restored() { return bridge_readings(restored, kafka, {"--name", "meters"}); }
+
+    TestCluster restored{{.module = PLANT, .boxes = 3, .shards = 2}};
+};
+
+TEST_F(KafkaTailAtACut, ThatIsLostStopsTheBridgeOfTheRestoredCluster) {
+    cut_power(restore_with_two_unmarked_inputs());
+    write("old", 3);
+    EXPECT_THAT(expect_failure(*start_restored()), testing::AllOf(HasSubstr("has lost"), HasSubstr("end offset is 3")));
+    EXPECT_EQ(sum_over_homes(restored, "readings"), 5);
+}
+
+TEST_F(KafkaTailAtACut, ThatOutlastsItsLeaderIsAppliedOnce) {
+    restore_with_two_unmarked_inputs();
+    cut_power(std::filesystem::file_size(segment()));
+    write("old", 3);
+    const auto bridge = start_restored();
+    ASSERT_TRUE(eventually([&] { return position_of(restored, "meters:0") == 8; }));
+    EXPECT_EQ(sum_over_homes(restored, "readings"), 8);
 }
 
 TEST_F(KafkaLostTail, IsNotSuspectedOfARestartThatLosesNothing) {

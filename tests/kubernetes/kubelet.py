@@ -85,6 +85,9 @@ class Pod:
     def files_on(self, volume: str) -> list[str]:
         return sorted(os.listdir(self._volumes[volume]))
 
+    def account_token(self) -> Path:
+        return next(folder / "token" for name, folder in self._volumes.items() if name.startswith("kube-api-access"))
+
     def log(self) -> str:
         return self._log.read_text(errors="replace")
 

@@ -7,6 +7,7 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 import traceback
 from collections.abc import Callable
 from pathlib import Path
@@ -14,6 +15,7 @@ from typing import NoReturn
 
 import network
 from control_plane import until
+from kubelet import Pod
 from pod_cluster import NAMESPACE, SET, PodCluster
 
 SKIPPED = 77
@@ -32,8 +34,13 @@ def evict(cluster: PodCluster, ordinal: int) -> bool:
         return False
 
 
+def is_replaced(cluster: PodCluster, pod: Pod) -> bool:
+    successor = cluster.kubelet.latest(pod.name)
+    return successor is not pod and successor.host is not None
+
+
 def life(cluster: PodCluster) -> None:
-    """The pods start, roll, grow, shrink by several at once, and grow onto an old volume."""
+    """The pods start, roll, take turns, grow, shrink by several at once, and grow onto an old volume."""
     first = [cluster.pod(ordinal) for ordinal in range(5)]
     with cluster.step("A roll waits while a node is down"):
         until("the budget allows an eviction", lambda: evict(cluster, 1))
@@ -43,6 +50,10 @@ def life(cluster: PodCluster) -> None:
         until("the budget allows no eviction", lambda: not evict(cluster, 1))
         cluster.kubectl("rollout", "restart", SET)
         until("the last pod waits", lambda: "Waiting: no box should be restarted now" in first[4].log())
+        token = first[4].account_token().read_text()
+        first[4].account_token().write_text("refused-for-a-moment")
+        time.sleep(3)
+        first[4].account_token().write_text(token)
         cluster.load.await_progress()
         until("three are still the endpoints", lambda: cluster.endpoints() == {pod.name for pod in first[1:4]})
         assert not any(pod.was_told_to_stop for pod in first)
@@ -52,6 +63,18 @@ def life(cluster: PodCluster) -> None:
         cluster.await_whole(5)
         assert all(pod.is_deleted() for pod in first)
         assert [box["id"] for box in cluster.members().values()] == list(range(5))
+    with cluster.step("Three pods that are deleted at once take turns"):
+        deleted = [cluster.pod(ordinal) for ordinal in (0, 2, 4)]
+        cluster.kubectl("delete", "pod", "--wait=false", *(pod.name for pod in deleted))
+
+        def are_all_replaced() -> bool:
+            stopped = [pod.name for pod in deleted if pod.was_told_to_stop]
+            away = [pod.name for pod in deleted if pod.name in stopped and not is_replaced(cluster, pod)]
+            assert len(away) <= 1, f"{away} have stopped together"
+            return len(stopped) == len(deleted) and not away
+
+        until("all three are replaced", are_all_replaced)
+        cluster.await_whole(5)
     with cluster.step("Five boxes to seven"):
         cluster.scale(7)
         cluster.await_whole(7)

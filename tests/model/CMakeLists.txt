@@ -49,6 +49,9 @@ holds(two_spares_are_lost ${five_members} ${two_epochs} CHANGES=1 RESTARTS=2 BAD
 holds(a_second_spare_is_added BOXES=5 MOST_MEMBERS=5 ${two_epochs} CHANGES=1 RESTARTS=1 BAD_DISKS=1 SKIPS=1)
 holds(three_spares_and_rival_claims ${six_members} ${two_claims} OPEN_CLAIMS=2)
 holds(three_spares_lose_a_site ${six_members} ${two_epochs} CHANGES=1 RESTARTS=2 BAD_DISKS=2)
+holds(a_renewal_and_a_rival ${two_claims} OPEN_CLAIMS=2 RENEWALS=2 INPUTS=1)
+holds(a_renewal_after_a_change ${two_epochs} RENEWALS=1 CHANGES=1 RESTARTS=1 BAD_DISKS=1 SLOW_SYNCS=1 SKIPS=1 INPUTS=1)
+holds(a_renewal_after_two_spares_are_lost ${five_members} ${two_epochs} RENEWALS=1 CHANGES=1 RESTARTS=1 INPUTS=1)
 
 set(contradicted no_commit_is_contradicted)
 set(too_few_copies commits_are_on_three_disks)
@@ -77,6 +80,11 @@ catches(FURTHER_PROMISES_COUNT ${contradicted})
 catches(TWO_VOUCHERS_OF_FIVE_DO ${contradicted} ${five_members})
 catches(THREE_VOUCHERS_OF_SIX_DO ${contradicted} ${six_members})
 catches(SPARE_SAVES_AN_OLDER_SNAPSHOT "(${too_few_copies}|shard_is_not_lost)" ${five_members} INPUTS=1 SNAPSHOTS=2)
+
+catches(ANY_FOLLOWER_RENEWS ${contradicted} RENEWALS=1 INPUTS=1)
+catches(RENEWAL_LIFTS_A_FENCE ${contradicted} ${two_claims} OPEN_CLAIMS=2 RENEWALS=1 INPUTS=1)
+catches(RENEWAL_OUTLIVES_A_LATER_PROMISE ${contradicted} ${two_claims} RENEWALS=1 INPUTS=1)
+catches(RENEWAL_SPLICES ${contradicted} RENEWALS=1 INPUTS=1)
 
 catches(SPLICE_BY_INDEX_ALONE ${contradicted} ${two_claims} INPUTS=1)
 catches(SPLICE_FORGETS_PROMISED_REACH ${contradicted} ${two_epochs} CHANGES=1 RESTARTS=1 BAD_DISKS=1)

@@ -51,13 +51,17 @@ struct Site {
     std::optional<Place> depot;
     std::variant<Flat, Banded> tariff;
     std::map<std::string, std::int32_t> tags;
+    std::chrono::sys_seconds billed;
+    std::chrono::sys_time<std::chrono::nanoseconds> sampled;
+    std::chrono::milliseconds lag{};
+    std::chrono::minutes period{};
 
     void on(tandem::Context& ctx, const Become& become);
     static void on(tandem::Context& /*ctx*/, const Throw& /*message*/) { throw std::runtime_error("as asked"); }
     static void on(tandem::Context& ctx, const Close& /*close*/) { ctx.exit(); }
 };
 TANDEM_FIELDS(Site, feeder, history, watts, serial, phase, is_dark, dark_since, mode, installed, checked, owner, note,
-              volts, amps, place, depot, tariff, tags)
+              volts, amps, place, depot, tariff, tags, billed, sampled, lag, period)
 
 struct Become {
     Site site;

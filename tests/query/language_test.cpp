@@ -130,6 +130,41 @@ TEST(Language, ATimeComparesWithTextThatHasItsOffset) {
     EXPECT_THAT(sites.ask("select 1 from site where dark_since < '2027-01-15'"), HasSubstr("is no time"));
 }
 
+TEST(Language, TimesAndDurationsCompareExactlyWhateverTheirUnits) {
+    using namespace std::chrono_literals;
+    const std::chrono::sys_seconds eight = std::chrono::sys_days(2027y / 1 / 15) + 8h;
+    const Sites sites{
+        {{.dark_since = eight, .billed = eight + 1h, .sampled = eight + 500ns, .lag = 120'000ms, .period = 2min}}};
+    for (const std::string truth : {"sampled = '2027-01-15T08:00:00.000000500Z'",
+                                    "sampled < '2027-01-15T08:00:00.000000501Z'",
+                                    "dark_since < '2027-01-15T08:00:00.000000001Z'",
+                                    "billed <> '2027-01-15T09:00:00.000000001Z'",
+                                    "billed > '2027-01-15T08:59:59.999999999Z'",
+                                    "dark_since < billed",
+                                    "billed > sampled",
+                                    "sampled between dark_since and billed",
+                                    "lag = period",
+                                    "lag in (period, 7)",
+                                    "lag = 120000",
+                                    "billed * 1000000 - dark_since = 3600000000",
+                                    "dark_since < billed + 60",
+                                    "dark_since - 1 < billed",
+                                    "dark_since < +billed",
+                                    "-lag = -period",
+                                    "lag + lag > period",
+                                    "lag / 1000 / 60 = period",
+                                    "lag = 60000 * period",
+                                    "lag = period * 6e4",
+                                    "lag * 2 > lag",
+                                    "billed * 1000000 - dark_since > period"})
+        EXPECT_EQ(sites.ask("select count(*) as n from site where " + truth), "{\"n\":1}\n") << truth;
+    EXPECT_EQ(sites.ask("select max(dark_since) < min(billed) as sooner from site"), "{\"sooner\":true}\n");
+    EXPECT_EQ(sites.ask("select sum(lag) = avg(period) as same from site"), "{\"same\":true}\n");
+    for (const std::string mixed : {"billed - dark_since", "billed + 1 - dark_since", "lag / period", "lag % period",
+                                    "lag * 2 < period", "lag * watts < period"})
+        EXPECT_THAT(sites.ask("select " + mixed + " from site"), HasSubstr("multiply one of them first")) << mixed;
+}
+
 TEST(Language, AStarGivesTheNameAndEveryFieldAsAnExportDoes) {
     Random random(1);
     const Sites sites{{random_site(random)}};

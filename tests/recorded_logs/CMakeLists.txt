@@ -1,6 +1,6 @@
 add_library(tandem_test_transcript STATIC transcript.cpp)
 target_include_directories(tandem_test_transcript PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(tandem_test_transcript PUBLIC tandem_runtime)
+target_link_libraries(tandem_test_transcript PUBLIC tandem_replication tandem_runtime)
 
 add_executable(extract_logs extract_logs.cpp)
 target_link_libraries(extract_logs PRIVATE tandem_test_transcript tandem_control tandem_replication tandem_storage)

@@ -137,6 +137,7 @@ def wager(cluster: Cluster) -> None:
 
 def send_by_position(cluster: Cluster, first: int) -> None:
     """As the bridge from Kafka does, with a gap, a repeat and a refusal."""
+    cluster.call("PUT", "producers/topic/refusals", {})
     with cluster.open("GET", "producers/topic/position", None, {}) as read:
         timeline = {"Tandem-Timeline": read.getheader("Tandem-Timeline", "")}
     for seq, after, kind in [(3, 0, "Echo"), (9, 7, "Echo"), (5, 3, "Echo"), (3, 0, "Echo"), (8, 5, "Nonsense")]:
@@ -146,6 +147,7 @@ def send_by_position(cluster: Cluster, first: int) -> None:
     with cluster.open("PUT", "producers/topic/position", rise, timeline) as put:
         if put.status != 200:
             raise RuntimeError(f"the position did not rise: {put.read()!r}")
+    cluster.call("GET", "producers/topic/refusals")
 
 
 def fill_a_consumer(cluster: Cluster) -> None:
@@ -159,8 +161,10 @@ def fill_a_consumer(cluster: Cluster) -> None:
 def look_around(cluster: Cluster) -> None:
     for path in ("processes", "processes?sort=mail", "processes?parked=true", "processes/dealer/1", "producers",
                  "processes/dealer/1?state=false", "processes/dealer/1/log", "producers/croupier?prefix=player/",
-                 "producers/croupier?process=dealer/1", "consumers", "tables/odds", "states?prefix=player/&mail=true"):
+                 "producers/croupier?process=dealer/1", "consumers", "tables/odds", "states?prefix=player/&mail=true",
+                 "waiting?prefix=dealer/"):
         cluster.call("GET", path)
+    cluster.tandem("query", "--allow-waiting", "select count(*), max(dealt) from dealer")
     cluster.call("POST", "consumers/auditor/ack", {"id": cluster.follow("consumers/auditor/output", 20)[-1]})
     cluster.call("POST", "consumers/auditor/ack?part=1/2",
                  {"id": cluster.follow("consumers/auditor/output?part=1/2", 1)[-1]})
@@ -178,6 +182,9 @@ def park_and_press(cluster: Cluster) -> None:
     cluster.tandem("kill", "player/doomed")
     cluster.send(("player/skipped", "Trip", {}), ("player/skipped", "Echo", {}))
     cluster.call("POST", "resume?prefix=player/skipped", {"skip": True}, "skip all")
+    cluster.call("POST", "processes/dealer/5/cancel", key="cancel", may_refuse=True)
+    cluster.tandem("cancel", "--all", "dealer/6")
+    cluster.tandem("kill", "--all", "player/tight")
 
 
 def first_life(cluster: Cluster, next_module: Path, backup: Path) -> None:
@@ -215,7 +222,9 @@ def first_life(cluster: Cluster, next_module: Path, backup: Path) -> None:
 def restored_life(cluster: Cluster, backup: Path) -> None:
     cluster.tandem("restore", "--from", backup)
     cluster.call("GET", "states?prefix=player/&mail=true")
+    cluster.send(("player/held", "Echo", {}))
     cluster.tandem("release")
+    cluster.tandem("branch", "--ids-above", 1 << 52)
     cluster.tandem("resume", "--skip", "player/saved")
     send_inputs(cluster)
     wager(cluster)

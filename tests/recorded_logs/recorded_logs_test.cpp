@@ -41,5 +41,13 @@ TEST(RecordedLogs, ARestoredClusterOf061ReplaysAsItDid) {
     expect_same_replay("0.6.1/restored", 3);
 }
 
+TEST(RecordedLogs, AClusterOf070ReplaysAsItDid) {
+    expect_same_replay("0.7.0/first", 4);
+}
+
+TEST(RecordedLogs, ARestoredClusterOf070ReplaysAsItDid) {
+    expect_same_replay("0.7.0/restored", 3);
+}
+
 }  // namespace
 }  // namespace tandem::recorded

@@ -2,8 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <map>
+
 #include "base/os/file.hpp"
+#include "replication/log/transcripts.hpp"
 #include "runtime/deploy/module_folder.hpp"
+#include "runtime/execute/transcriber.hpp"
 
 namespace tandem::recorded {
 namespace {
@@ -34,6 +38,35 @@ ByteView log_through_split(ByteView log, ShardId child) {
     return through;
 }
 
+// The logged transcripts in which the primary put work off by its clock, which no replay could work out. All other
+// entries run without theirs, so that their records and replies are made anew and not adopted.
+class TimedTranscripts {
+public:
+    explicit TimedTranscripts(ByteView log) {
+        Transcripts logged;
+        for_each_entry(log, [&](const Entry& entry, ByteView /*bytes*/) { logged.read(entry); });
+        Buffer pieces;
+        Buffer unpacked;
+        for (LogIndex index{1}; index <= logged.logged_through(); index = index + 1) {
+            const ByteView lines = logged.logged(index, pieces);
+            const auto keep = [&] { timed_.try_emplace(index, lines); };
+            wire::for_each_frame<runtime::line::Any>(
+                unpack_events(lines, unpacked).value(),
+                wire::Overloaded{[&](const runtime::line::Waits& /*wait*/) { keep(); },
+                                 [&](const runtime::line::OutOfTime& /*end*/) { keep(); },
+                                 [](const auto& /*follows from the entry*/) {}});
+        }
+    }
+
+    [[nodiscard]] std::optional<ByteView> of(const Entry& entry) const {
+        const auto found = timed_.find(entry.position.index);
+        return found == timed_.end() ? std::nullopt : std::optional<ByteView>(found->second);
+    }
+
+private:
+    std::map<LogIndex, std::string> timed_;
+};
+
 }  // namespace
 
 void for_each_event(ByteView log, const std::function<void(const event::Any&)>& visit) {
@@ -47,7 +80,8 @@ Transcriber::Transcriber(const std::filesystem::path& cluster, ShardId shard, By
     : primary_(options_for(cluster, shelf_)), backup_(options_for(cluster, shelf_)), last_{.shard = shard} {
     load(cluster, shard, log);
     order(primary_, to_node::Lead{shard});
-    for_each_entry(log, [&](const Entry& entry, ByteView /*bytes*/) { run(entry); });
+    const TimedTranscripts timed(log);
+    for_each_entry(log, [&](const Entry& entry, ByteView /*bytes*/) { run(entry, timed.of(entry)); });
 }
 
 // The child of a split in place needs its half, so the nodes first run its parent's log up to there.
@@ -62,16 +96,19 @@ void Transcriber::load(const std::filesystem::path& cluster, ShardId shard, Byte
         const ByteView before = log_through_split(whole, shard);
         if (before.empty()) continue;
         this->load(cluster, parent, before);
-        for_each_entry(before, [&](const Entry& /*entry*/, ByteView bytes) { order_both(to_node::Execute{bytes}); });
+        const TimedTranscripts timed(whole);
+        for_each_entry(before, [&](const Entry& entry, ByteView bytes) {
+            order_both(to_node::Execute{bytes, timed.of(entry)});
+        });
         order_both(to_node::Bequeath{parent, shard, true});
     }
 }
 
-void Transcriber::run(const Entry& entry) {
+void Transcriber::run(const Entry& entry, std::optional<ByteView> to_follow) {
     const std::string bytes = wire::encode(entry);
     last_ = entry;
     last_.events = {};
-    order_both(to_node::Execute{bytes});
+    order_both(to_node::Execute{bytes, to_follow});
     if (index_of(entry) % entries_between_snapshots != 0 || snapshot_) return;
     snapshot_ = shelf_.take_bin();
     order(backup_, to_node::TakeSnapshot{entry.shard, snapshot_->number()});

@@ -26,7 +26,7 @@ public:
     Transcriber(const std::filesystem::path& cluster, ShardId shard, ByteView log);
 
     // Runs one more. Throws if a copy cannot go on, or differs from the digests that the log holds.
-    void run(const Entry& entry);
+    void run(const Entry& entry, std::optional<ByteView> to_follow = std::nullopt);
 
     // A line with the hash of each send and answer, and now and then one with the hash of a snapshot.
     [[nodiscard]] const std::string& transcript() const { return transcript_; }

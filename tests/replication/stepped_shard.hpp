@@ -72,10 +72,14 @@ public:
     }
 
     // As its node would.
-    void ask_for_tick(WallTime at, WallTime latest, ByteView agenda) const {
+    void tell_lane(auto report) const {
+        report.generation = generation_;
         Buffer frame;
-        wire::put_frame<from_node::Any>(frame, from_node::Wake{0, generation_, at, agenda, latest});
+        wire::put_frame<from_node::Any>(frame, report);
         lane->on_node_frames(frame.view());
+    }
+    void ask_for_tick(WallTime at, WallTime latest, ByteView agenda) const {
+        tell_lane(from_node::Wake{0, 0, at, agenda, latest});
     }
 
     HeapShelf bins;
@@ -278,6 +282,22 @@ inline std::vector<std::string> answers_to(Shard& shard, ByteView text, int mill
     shard.submit(outsider, text);
     shard.run(milliseconds);
     return shard.boxes[outsider].heard;
+}
+
+// Takes the frames of that kind out of what waits for the box.
+template <class Kind>
+std::vector<std::pair<BoxId, std::string>> withhold(Box& box) {
+    std::vector<std::pair<BoxId, std::string>> withheld;
+    for (auto& [from, packet] : box.inbox) {
+        Buffer taken;
+        Buffer rest;
+        wire::for_each_frame<peer::Any>(packet, [&]<class Frame>(const Frame& frame) {
+            wire::put_frame<peer::Any>(std::is_same_v<Frame, Kind> ? taken : rest, frame);
+        });
+        if (!taken.empty()) withheld.emplace_back(from, taken.view());
+        packet = rest.view();
+    }
+    return withheld;
 }
 
 inline std::uint64_t bytes_copied(Shard& shard, BoxId box) {

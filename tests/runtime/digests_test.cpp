@@ -32,6 +32,17 @@ TEST(Digests, AProcessIsStillNamedAfterItsRecordHasGone) {
     EXPECT_THAT(rig.divergences, ElementsAre(HasSubstr("what " + name_on(0, 1) + " did on Script")));
 }
 
+TEST(Digests, AProcessIsStillNamedAfterItHasMovedToAnotherPlace) {
+    Rig rig;
+    rig.run(name_on(0, 0), {{send, 0, name_on(0, 1)}, {reply}});
+    rig.pass(400ms);
+    rig.run(name_on(0, 2), {{emit_unsteady}});
+    rig.run(name_on(0, 0), {{send, 0, name_on(0, 1)}, {exit}});
+    rig.run(name_on(0, 3), {});
+    rig.pass(400ms);
+    EXPECT_THAT(rig.divergences, ElementsAre(HasSubstr("what " + name_on(0, 2) + " did on Script")));
+}
+
 TEST(Digests, ADifferentStateIsFoundThoughNothingShowsIt) {
     Rig rig;
     for (int event = 0; event < 10; ++event) rig.run(name_on(0), {});

@@ -120,13 +120,16 @@ protected:
     // Null for one that rests.
     [[nodiscard]] std::vector<const void*> objects() const {
         std::vector<const void*> found;
-        for (std::size_t place = 0; place < table.size(); ++place)
-            found.push_back(table.rests(place) ? nullptr : table.awake_at(place)->instance.object());
+        for (std::size_t place = 0; place < table.size(); ++place) found.push_back(table.state_at(place).object);
         return found;
     }
     [[nodiscard]] std::size_t resting() const {
         return std::ranges::count_if(std::views::iota(std::size_t{0}, table.size()),
                                      [&](std::size_t place) { return table.rests(place); });
+    }
+    [[nodiscard]] std::size_t folded() const {
+        return std::ranges::count_if(std::views::iota(std::size_t{0}, table.size()),
+                                     [&](std::size_t place) { return table.is_folded(place); });
     }
     [[nodiscard]] std::uint64_t barks() const {
         std::uint64_t all = 0;
@@ -166,6 +169,52 @@ TEST_F(FlatRecords, AStormMovesNoQuietProcessAndTakesNoMemory) {
     EXPECT_EQ(std::ranges::count_if(std::views::iota(std::size_t{0}, count),
                                     [&](std::size_t place) { return cold.parent.processes.rests(place); }),
               count);
+}
+
+TEST_F(FlatRecords, AProcessIsFoldedForAsLongAsItIsQuiet) {
+    send_to_all("text", Rearm{900});
+    pass(20s);
+    EXPECT_EQ(folded(), count);
+    const std::uint64_t resident = memory().resident();
+    send_to_all("text", Rearm{900});
+    EXPECT_EQ(folded(), count);
+    pass(1s);
+    send_to_all("text", Rearm{900});
+    EXPECT_EQ(folded(), 0);
+    EXPECT_GT(memory().resident(), resident + count * sizeof(runtime::Process));
+    pass(60s);
+    EXPECT_EQ(folded(), count);
+    EXPECT_EQ(memory().resident(), resident);
+}
+
+TEST_F(FlatRecords, AFoldedProcessKeepsTheMessagesOfItsOwnTimers) {
+    send_to_all("text", Rearm{30, 100});
+    pass(29s);
+    EXPECT_EQ(folded(), count);
+    EXPECT_EQ(barks(), 0);
+    pass(1s);
+    EXPECT_EQ(barks(), count);
+}
+
+TEST_F(FlatRecords, ATimeThatAFoldCannotHoldKeepsTheRecordWhole) {
+    send_to_all("text", Rearm{std::chrono::seconds(std::chrono::years(300)).count()});
+    pass(60s);
+    EXPECT_EQ(folded() + resting(), 0);
+}
+
+TEST_F(FlatRecords, FoldedProcessesKeepTheirOwnProducers) {
+    for (std::uint64_t seq = 1; seq <= 3; ++seq) {
+        for (std::size_t key = 0; key < count; ++key) {
+            const std::string name = fmt::format("text/{}", key);
+            if (first_shard_of(name, shard_count) == 0)
+                request(request::Input{name, producer_id(name), seq, encode_message(Rearm{900})});
+        }
+        pass(5s);
+        EXPECT_EQ(folded(), table.size());
+    }
+    table.peek_at_each([](const runtime::Process& process) {
+        EXPECT_EQ(process.producers.numbering(producer_id(process.name())).seq, 3);
+    });
 }
 
 TEST_F(FlatRecords, OneThatHasOnlyBeenStartedRestsUntilItRunsAgain) {

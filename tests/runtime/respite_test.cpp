@@ -78,6 +78,15 @@ TEST_F(ManyLoops, OnMessagesThatDifferPutOffThatHandlerAloneAndLoseNothing) {
     EXPECT_EQ(rig.state(bystander).total, 5);
 }
 
+using KnownBugManyLoops = ManyLoops;
+
+// Its repeat comes behind theirs, so it waits until the last of them has parked.
+TEST_F(KnownBugManyLoops, OnMessagesThatDifferLetASoundProcessRunThatHandler) {
+    foresee_loops(/*alike=*/false);
+    ASSERT_EQ(give_each_an_input(/*alike=*/false), 2);
+    EXPECT_TRUE(is<answer::Saved>(rig.run(bystander, {{add, 100}})));
+}
+
 using PuttingOff = Story;
 
 TEST_F(PuttingOff, AMessageStartsItsProcessOnlyWhenItRuns) {

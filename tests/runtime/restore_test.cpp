@@ -63,6 +63,84 @@ TEST(Restore, GivesTheProcessesAndKeysOfTheCutWhateverCameAndWentBeforeItWasRead
     EXPECT_EQ(old.divergences.size() + fresh.divergences.size(), 0);
 }
 
+// A held shard acknowledges a repeat of it.
+TEST(Restore, AScanCountsAnInputThatWasQueuedAtTheCut) {
+    const auto slow_input = [](Rig& rig, std::uint64_t seq) {
+        return rig.ask(
+            request::Input{name_on(shard), producer_id("p"), seq, encode_message(Script{{{Verb::toil, 60'000}}})});
+    };
+    Rig old;
+    for (std::uint64_t seq = 1; !is<answer::Queued>(slow_input(old, seq)); ++seq) ASSERT_LT(seq, 10);
+    take_cut(old);
+    Rig fresh;
+    restore_cut(old, fresh);
+    release(fresh);
+    fresh.ask(shard, request::OpenCut{cut, {CutContents::Kind::states}});
+    fresh.ask(shard, request::AdvanceCut{cut, CutStep::take});
+    fresh.ask(shard, request::AdvanceCut{cut, CutStep::seal});
+    ByteView items = std::get<answer::CutPage>(fresh.ask(shard, request::ReadCut{cut, {}, 1'000'000})).bytes;
+    EXPECT_EQ(std::get<item::Waiting>(decode_item(take_item(items)).value()).inputs, 1);
+}
+
+TEST(Restore, LetsAHeldInputCancelATimerThatWaitedInTheMailAtTheCut) {
+    constexpr int processes = 30;
+    Rig old;
+    for (int nth = 0; nth < processes; ++nth)
+        old.run(name_on(shard, nth), {{Verb::after, 1000}, {Verb::toil, 60'000}, {Verb::add, 1}});
+    old.jump(1s);
+    old.pass(200ms);
+    take_cut(old);
+    Rig fresh;
+    restore_cut(old, fresh);
+    fresh.reload_backup(shard);
+    InputNotes by_admin;
+    by_admin.even_if_held = true;
+    const std::string cancel = encode_message(Script{{{Verb::cancel}}});
+    std::set<int> called_off;
+    for (int nth = 0; nth < processes; nth += 2) {
+        const std::string name = name_on(shard, nth);
+        if (fresh.state(name).total == 0) called_off.insert(nth);
+        ASSERT_TRUE(is<answer::Saved>(fresh.ask(request::Input{name, producer_id("admin"), 1, cancel}, by_admin)));
+    }
+    ASSERT_GE(called_off.size(), 5);
+    fresh.fail_over();
+    release(fresh);
+    fresh.pass(1s);
+    fresh.ask(shard, request::Restore{RestoreStep::end_settling});
+    fresh.pass(20s);
+    for (int nth = 0; nth < processes; ++nth)
+        EXPECT_EQ(fresh.state(name_on(shard, nth)).total, called_off.contains(nth) ? 0 : 1) << nth;
+    fresh.finish_snapshots();
+    EXPECT_EQ(old.divergences.size() + fresh.divergences.size(), 0);
+}
+
+// With the steps of a recovery that has emptied a shard of a held cluster.
+struct RestoreAfterARecovery : testing::Test {
+    Rig old;
+    Rig emptied;
+
+    void restore_again() {
+        old.run(name_on(shard), {{Verb::add, 1}});
+        take_cut(old);
+        ASSERT_TRUE(is<answer::Done>(emptied.ask(shard, request::KeepTables{})));
+        ASSERT_TRUE(is<answer::Restoring>(emptied.ask(shard, request::Restore{RestoreStep::hold_again})));
+        ASSERT_NO_FATAL_FAILURE(restore_cut(old, emptied));
+        release(emptied);
+        EXPECT_EQ(emptied.state(name_on(shard)).total, 1);
+    }
+};
+
+TEST_F(RestoreAfterARecovery, FillsTheShardAgain) {
+    restore_again();
+}
+
+using KnownBugRestoreAfterARecovery = RestoreAfterARecovery;
+
+TEST_F(KnownBugRestoreAfterARecovery, FillsAShardThatWasGivenTheConsumers) {
+    emptied.ask(shard, request::PutConsumer{{"c"}});
+    restore_again();
+}
+
 // The gateway dates a cut by the times of its entries.
 TEST(RestoredClock, IsNotAheadOfTheTimeOfACut) {
     Rig fast;

@@ -82,9 +82,28 @@ TEST_F(Scheduler, AnInputThatWaitsIsAnsweredOnlyOnceItHasRun) {
     EXPECT_EQ(rig.state(a).total, 2);
 }
 
-TEST_F(Scheduler, AScanDoesNotTakeAQueuedInputForAcknowledged) {
+// Each client numbers its keys from zero, and sends its next input once the last is answered.
+TEST_F(Scheduler, ProcessesTakeTurnsThoughTheirInputsHaveTheSameKeys) {
+    constexpr int members = 20;
+    const std::string work = encode_message(Script{{{toil, 40'000}}});
+    std::vector<int> sent(members);
+    std::vector<std::uint64_t> calls(members);
+    while (std::ranges::min(sent) < 2) {
+        for (int nth = 0; nth < members; ++nth) {
+            if (sent[nth] != 0 && is<answer::Queued>(rig.answers_to(calls[nth]).back())) continue;
+            const ProducerId key = producer_id(std::to_string(sent[nth]++));
+            ASSERT_FALSE(is<answer::Busy>(rig.ask(request::Input{name_on(0, nth), key, 0, work})));
+            calls[nth] = rig.last_id();
+        }
+        ASSERT_LE(std::ranges::max(sent), 4) << "one has run four inputs before another has run its first";
+        spend([&] { rig.pass(20ms); });
+    }
+}
+
+TEST_F(Scheduler, AScanDoesNotTakeAQueuedInputForAcknowledgedEvenAfterASnapshot) {
     make_slow(a);
     ASSERT_TRUE(is<answer::Queued>(submit(a, 1, {{add, 1}})));
+    restart_from_snapshots();
     constexpr CutId cut{1};
     rig.ask(0, request::OpenCut{cut, {CutContents::Kind::states, a}});
     ASSERT_EQ(rig.summary(a).mail, 1);

@@ -1,4 +1,5 @@
-add_library(tandem_trials STATIC cell.cpp fleet.cpp historian.cpp history.cpp markers.cpp nemesis.cpp trial.cpp workload.cpp)
+add_library(tandem_trials STATIC cell.cpp dials.cpp fleet.cpp historian.cpp history.cpp markers.cpp
+            nemesis.cpp trial.cpp workload.cpp)
 target_include_directories(tandem_trials PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 set_property(SOURCE markers.cpp PROPERTY COMPILE_DEFINITIONS TANDEM_SOURCES="${PROJECT_SOURCE_DIR}")
 target_link_libraries(tandem_trials PUBLIC tandem_sim)

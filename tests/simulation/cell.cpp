@@ -2,6 +2,7 @@
 
 #include "base/hash.hpp"
 #include "cluster/liveness/ring.hpp"
+#include "simulation/dials.hpp"
 
 namespace tandem::sim {
 namespace next {
@@ -37,8 +38,14 @@ void define(Types& types) {
 }
 
 template <class Message>
+void define_with_dials(Types& types) {
+    define<Message>(types);
+    define_dials(types);
+}
+
+template <void (*Define)(Types&)>
 std::shared_ptr<const Module> module_for() {
-    static const std::shared_ptr<const Module> module = Module::linked(&module_entry<&define<Message>>);
+    static const std::shared_ptr<const Module> module = Module::linked(&module_entry<Define>);
     return module;
 }
 
@@ -105,11 +112,19 @@ std::string cell_name(std::size_t number) {
 }
 
 std::shared_ptr<const Module> cell_module() {
-    return module_for<Hop>();
+    return module_for<&define<Hop>>();
 }
 
 std::shared_ptr<const Module> next_cell_module() {
-    return module_for<next::Hop>();
+    return module_for<&define<next::Hop>>();
+}
+
+std::shared_ptr<const Module> module_with_dials() {
+    return module_for<&define_with_dials<Hop>>();
+}
+
+std::shared_ptr<const Module> next_module_with_dials() {
+    return module_for<&define_with_dials<next::Hop>>();
 }
 
 }  // namespace tandem::sim

@@ -1,4 +1,4 @@
-// The simulator's one process type. A cell emits a note of every event: its cause, its random draw, the time, and what
+// The simulator's main process type. A cell emits a note of every event: its cause, its random draw, the time, and what
 // it sent, all folded into a hash chain. So its readers alone can tell whether it had a single, fault-free history.
 #pragma once
 
@@ -93,5 +93,8 @@ std::string cell_name(std::size_t number);
 std::shared_ptr<const Module> cell_module();
 // The same behaviour with another layout of Hop, so that messages must be converted while a deploy is under way.
 std::shared_ptr<const Module> next_cell_module();
+// The same two, with dials beside the cells.
+std::shared_ptr<const Module> module_with_dials();
+std::shared_ptr<const Module> next_module_with_dials();
 
 }  // namespace tandem::sim

@@ -142,6 +142,26 @@ TEST(Hiccups, DoNotDelayTheVerdictOnAResetOrOnASilentSite) {
     EXPECT_THAT(story.boxes_ever_down(), testing::ElementsAre(1, 4, 7, 8));
 }
 
+// With shared packets, an answer can be lost on a link that its gateway's lane is no end of.
+TEST(Hiccups, OfOneConnectionLeaveNoInputToItsTimeout) {
+    for (const bool shares_packets : {false, true}) {
+        Options options = three_near_sites();
+        options.lanes = 2;
+        options.lane_tuning.always_shares_packets = shares_packets;
+        Story story(options, {.cells = 100});
+        Cluster& cluster = story.cluster;
+        const BoxId box = story.outsider();
+        const Endpoint primary{story.member(0), cluster.map().lane_of(cluster.shard_of(story.cell))};
+        std::vector<Client*> clients(8);  // Each draws one of the box's gateways.
+        std::ranges::generate(clients, [&] { return &story.client_at(box); });
+        cluster.run_for(1s);
+        cluster.replace_connection(primary, {box, primary.lane}, 100ms);
+        for (Client* client : clients) story.workload.send(*client, story.cell);
+        EXPECT_TRUE(cluster.run_until([&] { return std::ranges::none_of(clients, &Client::unanswered); }, 200ms))
+            << shares_packets;
+    }
+}
+
 // Its own gateway gives it an input before it has heard of its successor.
 TEST(DeposedPrimary, RunsNothingOnWakingAndKeepsItsState) {
     for (std::uint64_t seed = 1; seed <= 10; ++seed) {

@@ -30,16 +30,17 @@ struct Sender {
     std::deque<std::pair<Instant, std::size_t>> backlog;  // When each input fell due, and its size.
 };
 
-class Rebound : public testing::TestWithParam<int> {
-protected:
-    Rebound() {
+struct HalfFullCluster {
+    explicit HalfFullCluster(int seed) : story(half_full(static_cast<std::uint64_t>(seed)), {.cells = 1, .steps = 0}) {
         story.promise_no_pause();
         for (char& letter : noise) letter = static_cast<char>(random.below(128));
         for (const BoxId box : box_ids(box_count)) cluster.network().share_uplink(box);
         for (const BoxId box : box_ids(box_count - 1)) senders.push_back({story.client_at(box)});
         keep_sending();
     }
-    ~Rebound() override {
+    HalfFullCluster(const HalfFullCluster&) = delete;
+    HalfFullCluster& operator=(const HalfFullCluster&) = delete;
+    ~HalfFullCluster() {
         is_sending = false;
         cluster.run_for(100ms);
         story.finish();
@@ -102,7 +103,7 @@ protected:
         cluster.start(*victim);
     }
 
-    Story story{half_full(static_cast<std::uint64_t>(GetParam())), {.cells = 1, .steps = 0}};
+    Story story;
     Cluster& cluster = story.cluster;
     World& world = cluster.world();
     Random& random = world.random();
@@ -111,6 +112,10 @@ protected:
     std::optional<BoxId> victim;
     Duration longest_wait{};
     bool is_sending = true;
+};
+
+struct Rebound : testing::TestWithParam<int>, HalfFullCluster {
+    Rebound() : HalfFullCluster(GetParam()) {}
 };
 
 INSTANTIATE_TEST_SUITE_P(Seed, Rebound, testing::Range(1, 9), testing::PrintToStringParamName());
@@ -139,17 +144,16 @@ TEST_P(Rebound, AfterAnOverloadOrAStallTheWaitsAreAsBeforeAndNoSoundBoxIsDown) {
     EXPECT_THAT(story.boxes_ever_down(), testing::Each(victim));
 }
 
-using KnownBugRebound = Rebound;
-
-INSTANTIATE_TEST_SUITE_P(, KnownBugRebound, testing::Values(4), testing::PrintToStringParamName());
-
-// With a third of the fullest card to spare, a burst needs three times its length.
-TEST_P(KnownBugRebound, ABurstCostsItsOwnTimeAndASecond) {
-    cluster.run_for(500ms);
-    const Duration usual = longest_wait_during(1s);
-    burst(2s);
-    cluster.run_for(2 * 2s + 1s);
-    EXPECT_TRUE(is_next_second_like(usual));
+// With a third of the fullest card to spare, a burst needs three times its length. Most seeds manage that.
+TEST(KnownBugRebound, ABurstCostsItsOwnTimeAndASecond) {
+    for (int seed = 1; seed <= 16; ++seed) {
+        HalfFullCluster loaded(seed);
+        loaded.cluster.run_for(500ms);
+        const Duration usual = loaded.longest_wait_during(1s);
+        loaded.burst(2s);
+        loaded.cluster.run_for(2 * 2s + 1s);
+        ASSERT_TRUE(loaded.is_next_second_like(usual)) << seed;
+    }
 }
 
 }  // namespace

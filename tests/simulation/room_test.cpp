@@ -197,6 +197,23 @@ TEST(Room, ATakeOverPassesABoxThatIsShort) {
     EXPECT_EQ(led_by(cluster, 0) + led_by(cluster, 3) + led_by(cluster, 6), 0);
 }
 
+TEST(Room, ASoundPrimaryTakesInputsThoughItsLastBackupsAreRobbedAndFallBehind) {
+    Options options = costly_sites();
+    options.node_costs.per_lane_kilobyte = {};
+    Story story(options, loaded);
+    Cluster& cluster = story.cluster;
+    story.workload.start();
+    for (const BoxId box : {4, 5}) cluster.machine(box).stolen_percent = 96;
+    cluster.run_for(3s);
+    const Instant lost = cluster.world().now();
+    for (const BoxId box : {0, 3, 6}) cluster.power_off(box);
+    cluster.run_for(8s);
+    const Instant end = cluster.world().now();
+    for (const BoxId box : {4, 5}) cluster.machine(box).stolen_percent = 0;
+    story.finish();
+    EXPECT_LT(story.workload.history().waits_begun(lost, end).back(), 700ms);
+}
+
 // With five members, two shards in three would have only three left, and would wait for it.
 TEST(SixMembers, CommitPastABoxThatIsSlowAfterASitesLossAndNeedNoNewCopy) {
     Story story(costly_sites(3), {.cells = 200, .gap = 40ms});
@@ -250,24 +267,26 @@ TEST(Room, ABoxThatStallsAfterASitesLossIsNotTakenDown) {
     }
 }
 
-TEST(Room, ADeadBoxsBusyPrimariesAreSharedOutUntilItReturns) {
-    Options options = with_spares(2, with_boxes(5));
-    options.shards = 40;
-    options.lanes = 1;
-    options.node_costs = {.cores = 4, .per_lane_kilobyte = 800us};
-    Story story(options);
-    Cluster& cluster = story.cluster;
-    // Two busy shards of the first box have the same successor.
-    std::map<ShardId, std::string> cells;
-    for (int number = 0; number < 400; ++number) {
-        const std::string cell = fmt::format("cell/busy{}", number);
-        const ShardPlan& plan = cluster.plan_of(cell);
-        if (plan.home == 0 && plan.members()[1].box == 1) cells[cluster.shard_of(cell)] = cell;
+// Two busy shards of the first box have the same successor.
+struct TwoBusyShards {
+    static Options with_slow_lanes() {
+        Options options = with_spares(2, with_boxes(5));
+        options.shards = 40;
+        options.lanes = 1;
+        options.node_costs = {.cores = 4, .per_lane_kilobyte = 800us};
+        return options;
     }
-    ASSERT_EQ(cells.size(), 2);
-    const std::array clients{&story.client_at(2), &story.client_at(3), &story.client_at(4)};
-    Start start{.ballast = std::string(2000, ' ')};
-    const auto primaries_after = [&](Duration length) {
+
+    explicit TwoBusyShards(Options options) : story(std::move(options)) {
+        for (int number = 0; number < 400; ++number) {
+            const std::string cell = fmt::format("cell/busy{}", number);
+            const ShardPlan& plan = cluster.plan_of(cell);
+            if (plan.home == 0 && plan.members()[1].box == 1) cells[cluster.shard_of(cell)] = cell;
+        }
+        EXPECT_EQ(cells.size(), 2);
+    }
+
+    std::set<std::optional<BoxId>> primaries_after(Duration length) {
         for (; length > 0ms; length -= 20ms) {
             for (const auto& [shard, cell] : cells) {
                 for (char& letter : start.ballast) letter = static_cast<char>(cluster.world().random().below(128));
@@ -275,20 +294,47 @@ TEST(Room, ADeadBoxsBusyPrimariesAreSharedOutUntilItReturns) {
             }
             cluster.run_for(20ms);
         }
-        return std::set{cluster.primary_of(cells.begin()->second), cluster.primary_of(cells.rbegin()->second)};
-    };
-    cluster.power_off(0);
-    cluster.run_for(1s);
-    EXPECT_THAT(primaries_after(100ms), testing::ElementsAre(1));
-    const auto shared_out = primaries_after(4s);
+        return {cluster.primary_of(cells.begin()->second), cluster.primary_of(cells.rbegin()->second)};
+    }
+
+    Story story;
+    Cluster& cluster = story.cluster;
+    std::map<ShardId, std::string> cells;
+    std::array<Client*, 3> clients{&story.client_at(2), &story.client_at(3), &story.client_at(4)};
+    Start start{.ballast = std::string(2000, ' ')};
+};
+
+TEST(Room, ADeadBoxsBusyPrimariesAreSharedOutUntilItReturns) {
+    TwoBusyShards shards(TwoBusyShards::with_slow_lanes());
+    shards.cluster.power_off(0);
+    shards.cluster.run_for(1s);
+    EXPECT_THAT(shards.primaries_after(100ms), testing::ElementsAre(1));
+    const auto shared_out = shards.primaries_after(4s);
     EXPECT_EQ(shared_out.size(), 2);
-    EXPECT_EQ(primaries_after(4s), shared_out);
-    cluster.start(0);
-    // Catching up fills its slow lane, so it may not have room for both.
+    EXPECT_EQ(shards.primaries_after(4s), shared_out);
+    shards.cluster.start(0);
+    // One window of its catching up takes this lane three seconds, so it may not have room for both.
     bool has_one_back = false;
-    for (int look = 0; look < 20 && !has_one_back; ++look) has_one_back = primaries_after(500ms).contains(0);
+    for (int look = 0; look < 20 && !has_one_back; ++look) has_one_back = shards.primaries_after(500ms).contains(0);
     EXPECT_TRUE(has_one_back);
-    EXPECT_LT(story.finish(), 150ms);
+    EXPECT_LT(shards.story.finish(), 150ms);
+}
+
+TEST(Room, AReturningBoxGetsBothOfItsBusyShardsBackAndNoBoxIsTakenDown) {
+    Options options = TwoBusyShards::with_slow_lanes();
+    options.lane_tuning.window_bytes = 32U << 10U;  // It takes these lanes as long as the usual one takes real ones.
+    TwoBusyShards shards(options);
+    shards.cluster.power_off(0);
+    shards.cluster.run_for(1s);
+    shards.primaries_after(8100ms);
+    shards.cluster.start(0);
+    // The two take nine tenths of its lane, so it may later give one away again.
+    bool has_both_back = false;
+    for (int look = 0; look < 10; ++look)
+        has_both_back |= shards.primaries_after(500ms) == std::set<std::optional<BoxId>>{0};
+    EXPECT_TRUE(has_both_back);
+    EXPECT_THAT(shards.story.boxes_ever_down(), testing::ElementsAre(0));
+    EXPECT_EQ(shards.cluster.map().boxes[0].strikes, 1);
 }
 
 }  // namespace

@@ -53,6 +53,17 @@ TEST(Simulator, KeepsEveryPromiseWithShortEntriesAndPacketsInTheCompactForm) {
         EXPECT_THAT(run_trial(seed, Shape::small, Trace::off, pack_all).problems, IsEmpty()) << seed;
 }
 
+TEST(Simulator, KeepsEveryPromiseWhileSomeCopiesFoldTheirRecords) {
+    const auto first_folds = [] { return rare_paths_taken()["a fold has a new pattern"]; };
+    std::uint64_t seeds_that_fold = 0;
+    for (std::uint64_t seed = first_seed_with_dials; seed < first_seed_with_dials + 2 * seeds_per_batch; ++seed) {
+        const std::uint64_t before = first_folds();
+        EXPECT_THAT(run_trial(seed).problems, IsEmpty()) << "tandem-simulate --replay " << seed;
+        if (first_folds() > before) ++seeds_that_fold;
+    }
+    EXPECT_GE(seeds_that_fold, 25);
+}
+
 // The rarest are met once in several hundred seeds, so this goes on past the fixed ones for as long as it must.
 TEST(Simulator, ReachesEveryRarePathThatNoStoryDoes) {
 #ifdef __SANITIZE_ADDRESS__

@@ -133,40 +133,55 @@ TEST(ACutBetweenSites, ThatMovesLetsTheSiteOnProbationBackIn) {
     EXPECT_LT(longest_wait_with_a_moving_cut(9), 800ms);
 }
 
+// A box of a site that has over two of the shard's members.
+std::optional<BoxId> box_in_crowded_site(const Map& map, ShardId shard) {
+    const auto zone_of = [&](Member member) -> const std::string& { return map.boxes[member.box].zone; };
+    const Members& members = map.shards[shard].members();
+    for (const Member member : members) {
+        if (std::ranges::count(members, zone_of(member), zone_of) > 2) return member.box;
+    }
+    return std::nullopt;
+}
+
 // A shard that is short of members takes back whatever box it can get, and is excused from then on.
 bool has_three_members_in_a_zone(const Map& map, std::set<ShardId>& excused) {
-    const auto zone_of = [&](Member member) -> const std::string& { return map.boxes[member.box].zone; };
     for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
         const Members& members = map.shards[shard].members();
-        const auto crowds = [&](Member member) { return std::ranges::count(members, zone_of(member), zone_of) > 2; };
-        if (excused.contains(shard) || std::ranges::none_of(members, crowds)) continue;
+        if (excused.contains(shard) || !box_in_crowded_site(map, shard)) continue;
         if (members.size() == most_members && std::ranges::count(members, true, &Member::has_held) > 3) return true;
         excused.insert(shard);
     }
     return false;
 }
 
-// Such a shard would stop when that site is taken down next.
-void split_amid_moving_cuts(std::uint64_t seed) {
-    SCOPED_TRACE(seed);
+Story story_for_moving_cuts(std::uint64_t seed) {
     Options options = in_three_sites(seed % 3 == 0 ? 12 : 9, seed);
     options.shards = 6;
     options.cluster_tuning.grace = 2s;
-    Story story(options, {.cells = 40, .gap = 30ms});
+    return Story(options, {.cells = 40, .gap = 30ms});
+}
+
+void split_and_move_cut(Story& story, const std::function<void(Duration)>& watch_for) {
     Cluster& cluster = story.cluster;
     Random& random = cluster.world().random();
+    cluster.change(change::SplitShards{cluster.map().shard_count() + 3});
+    watch_for(random.between(0ms, 400ms));
+    const auto site = static_cast<BoxId>(random.below(site_count));
+    move_cut_to(story, site, site + 1);
+    watch_for(random.one_of<Duration>({100ms, 300ms, 500ms, 1s, 3s}));
+}
+
+// Such a shard would stop when that site is taken down next.
+void split_amid_moving_cuts(std::uint64_t seed) {
+    SCOPED_TRACE(seed);
+    Story story = story_for_moving_cuts(seed);
+    Cluster& cluster = story.cluster;
     std::set<ShardId> excused;
     const auto watch_for = [&](Duration length) {
         EXPECT_FALSE(cluster.run_until([&] { return has_three_members_in_a_zone(cluster.map(), excused); }, length));
     };
     start_site_load(story);
-    for (int move = 0; move < 4; ++move) {
-        cluster.change(change::SplitShards{cluster.map().shard_count() + 3});
-        watch_for(random.between(0ms, 400ms));
-        const auto site = static_cast<BoxId>(random.below(site_count));
-        move_cut_to(story, site, site + 1);
-        watch_for(random.one_of<Duration>({100ms, 300ms, 500ms, 1s, 3s}));
-    }
+    for (int move = 0; move < 4; ++move) split_and_move_cut(story, watch_for);
     watch_for(3s);
     cluster.end_faults();
     watch_for(5s);
@@ -175,6 +190,49 @@ void split_amid_moving_cuts(std::uint64_t seed) {
 
 TEST(ACutBetweenSites, LeavesNoThirdMemberInASiteThoughShardsSplitAndMove) {
     for (std::uint64_t seed = 2; seed <= 5; ++seed) split_amid_moving_cuts(seed);
+}
+
+// About one seed in five gives a shard a third member in one site. The first that does is used.
+TEST(KnownBugThirdMember, ThatHasJustLeftASiteLetsThatSiteBeLost) {
+    for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+        Story story = story_for_moving_cuts(seed);
+        Cluster& cluster = story.cluster;
+        std::optional<BoxId> crowding;
+        ShardId shard = 0;
+        const auto finds_crowded_site = [&] {
+            for (shard = 0; shard < cluster.map().shard_count(); ++shard) {
+                crowding = box_in_crowded_site(cluster.map(), shard);
+                if (crowding) return true;
+            }
+            return false;
+        };
+        start_site_load(story);
+        for (int move = 0; move < 4 && !crowding; ++move)
+            split_and_move_cut(story, [&](Duration length) { cluster.run_until(finds_crowded_site, length); });
+        if (!crowding) continue;
+        cluster.end_faults();
+        ASSERT_TRUE(cluster.run_until([&] { return !box_in_crowded_site(cluster.map(), shard); }));
+        if (!health_of(cluster.map()).can_lose_zone) continue;
+        for (const BoxId box : boxes_of_site(story, cluster.options().zone_of(*crowding).value()))
+            cluster.power_off(box);
+        cluster.run_for(10s);
+        cluster.end_faults();
+        EXPECT_LT(seconds(story.finish()), 5);
+        return;
+    }
+}
+
+// On real machines, each split's snapshots and copies then compete with the repair and with the clients.
+TEST(KnownBugLostSite, PutsOffTheSplitsThatNobodyHasAskedFor) {
+    Options options = in_three_sites(9, 1);
+    options.shards = 3;
+    options.splits.large_bytes = 40'000;
+    Story story(options, {.cells = 200, .gap = 2ms, .ballast = 1000});
+    Cluster& cluster = story.cluster;
+    for (const BoxId box : boxes_of_site(story, 0)) cluster.power_off(box);
+    story.workload.start();
+    cluster.run_for(options.cluster_tuning.grace);  // Its repair has not even begun by then.
+    EXPECT_EQ(cluster.map().shard_count(), options.shards);
 }
 
 TEST(ALostSite, LeavesNoThirdMemberInAnotherAndGetsItsOwnBackWithAnyDisks) {
@@ -198,6 +256,28 @@ TEST(ALostSite, LeavesNoThirdMemberInAnotherAndGetsItsOwnBackWithAnyDisks) {
         EXPECT_TRUE(health_of(cluster.map()).can_lose_zone);
         EXPECT_LT(story.finish(), 500ms);
     }
+}
+
+// Every shard then claims a term for the members that it has left.
+TEST(ALostSite, CostsNoSecondPauseWhenTheMapDropsIt) {
+    Options options = in_three_sites(9, 1, 40ms);
+    options.cluster_tuning.silence = 600ms;  // So that the take-overs are long over.
+    Story story(options, {.cells = 100, .gap = 2ms, .steps = 0});
+    Cluster& cluster = story.cluster;
+    for (std::size_t client = 0; client < story.workload.load().clients; ++client)
+        story.workload.client(client).reconnect(1);
+    start_site_load(story);
+    for (const BoxId box : boxes_of_site(story, 0)) cluster.power_off(box);
+    cluster.run_for(400ms);
+    const Instant taken_over = cluster.world().now();
+    ASSERT_TRUE(cluster.run_until([&] { return boxes_serving(story) < 9; }));
+    const Instant dropped = cluster.world().now();
+    cluster.run_for(400ms);
+    for (const ShardPlan& plan : cluster.map().shards) EXPECT_EQ(plan.line_ups.size(), 1);
+    story.finish();
+    const History& history = story.workload.history();
+    const Duration usual = history.waits_begun(taken_over, dropped - 100ms).back();
+    EXPECT_LT(history.waits_begun(dropped - 100ms, dropped + 400ms).back(), usual + 15ms);
 }
 
 TEST(ALostSite, IsNotCopiedToBoxesThatLackRoom) {

@@ -120,10 +120,11 @@ Options one_shard_of_toilers(int slowness) {
 
 struct Toilers {
     // As Options::handler_slowness.
-    explicit Toilers(int slowness) : cluster(one_shard_of_toilers(slowness)) {
+    explicit Toilers(int slowness) : Toilers(one_shard_of_toilers(slowness)) {}
+    explicit Toilers(const Options& options) : cluster(options) {
         processor.runs = 0;
         processor.is_toil_free = false;
-        processor.slowness = slowness;
+        processor.slowness = options.handler_slowness;
         EXPECT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
         cluster.run_for(2s);
     }
@@ -258,6 +259,44 @@ TEST(KnownBugSlowHandlers, ThatBeginAsTheirPrimaryDiesHoldUpOthersNoLonger) {
     toilers.begin_storm({static_cast<std::uint8_t>(Kind::messages), 20, 1, {cost.count()}});
     toilers.kill_primary_after(cost * 7 / 4);
     EXPECT_LE(toilers.longest_wait_of_bystander(Greet{}, 4s, survivor), seconds(allowed_beside(cost)));
+}
+
+// Each node leads one busy shard and follows another, so backups fall seconds behind. A split ends only once two of
+// them have taken a checkpoint for the child's spares.
+double length_of_split_beside_slow_handlers(std::uint64_t seed) {
+    Options options = one_shard_of_toilers(/*slowness=*/1);
+    options.seed += seed;
+    options.shards = 2;
+    options.lanes = options.nodes_per_lane = 1;
+    Toilers toilers(options);
+    Cluster& cluster = toilers.cluster;
+    bool is_loaded = true;
+    const std::function<void(int)> send = [&](int nth) {
+        toilers.clients.at(nth)->send(member(nth), encode_message(Toil{20'000}),
+                                      [&, nth](const answer::Any& /*saved*/) {
+                                          if (is_loaded) send(nth);
+                                      });
+    };
+    for (int nth = 0; nth < 6; ++nth) {
+        toilers.add_client();
+        for (int input = 0; input < 10; ++input) send(nth);
+    }
+    cluster.run_for(3s);
+    const Instant began = cluster.world().now();
+    EXPECT_EQ(cluster.change(change::SplitShards{4}), std::nullopt);
+    EXPECT_TRUE(cluster.run_until([&] {
+        const Map& map = cluster.map();
+        return map.shard_count() == 4 && !map.is_being_born(2) && !map.is_being_born(3);
+    }));
+    const Duration length = cluster.world().now() - began;
+    is_loaded = false;
+    toilers.await_answers();
+    return seconds(length);
+}
+
+// About one seed in twelve takes 8 or 16 s, since spares wait twice as long after each checkpoint that has not come.
+TEST(KnownBugSlowHandlers, ThatKeepBackupsBehindLetASplitEnd) {
+    for (std::uint64_t seed = 0; seed < 200; ++seed) ASSERT_LT(length_of_split_beside_slow_handlers(seed), 7) << seed;
 }
 
 using DrawnSlowHandlers = testing::TestWithParam<int>;

@@ -1,5 +1,6 @@
 #include "simulation/trial.hpp"
 
+#include "simulation/dials.hpp"
 #include "simulation/historian.hpp"
 #include "simulation/nemesis.hpp"
 
@@ -73,6 +74,19 @@ void vary_tuning(Options& options, Random& random) {
     sometimes(options.spares, 0);
 }
 
+// Tight windows have no room for their load.
+bool should_have_dials(const Options& options) {
+    return options.seed >= first_seed_with_dials && options.seed % 17 >= 9 &&
+           options.lane_tuning.window_bytes != tight_window;
+}
+
+// Box 0 then folds nothing, the odd boxes are short of memory, and the others fold all that they can.
+void prepare_for_dials(Options& options) {
+    options.module = module_with_dials();
+    options.modules_to_deploy[Workload::next_module] = next_module_with_dials();
+    options.cold_boxes = 1;
+}
+
 Load load_for(Shape shape, Random& random) {
     if (shape != Shape::small) return {.cells = 500, .clients = 20, .gap = 4ms};
     return {.cells = random.one_of<std::uint32_t>({2, 5, 8}),
@@ -122,6 +136,8 @@ Outcome run_trial(std::uint64_t seed, Shape shape, Trace trace, void (*adjust)(O
     if (seed % 11 < 6 && !load.is_heavy)
         options.zone_distances = {2500us, 2500us, one_zone_is_far ? 10ms : 2500us, 1ms};
     if (seed % 4 == 2) options.lane_tuning.wait_for_node = {};  // Slower nodes then miss their drafts.
+    const bool has_dials = shape == Shape::small && should_have_dials(options);
+    if (has_dials) prepare_for_dials(options);
     if (adjust != nullptr) adjust(options);
     Cluster cluster(options);
     World& world = cluster.world();
@@ -136,6 +152,8 @@ Outcome run_trial(std::uint64_t seed, Shape shape, Trace trace, void (*adjust)(O
     std::optional<Historian> historian;
     if (shape == Shape::small && seed % 7 < 2 && !strikes_at_birth && options.lane_tuning.window_bytes != tight_window)
         historian.emplace(cluster, workload).start();
+    std::optional<Dials> dials;
+    if (has_dials) dials.emplace(cluster);
     workload.start();
     if (strikes_at_birth) {
         nemesis.strike_at_birth();
@@ -149,6 +167,7 @@ Outcome run_trial(std::uint64_t seed, Shape shape, Trace trace, void (*adjust)(O
         nemesis.check_bystanders();  // Now, since this round would excuse what came before.
         nemesis.split_behind_a_cut();
     }
+    if (dials) dials->finish();
     const Duration longest_wait = workload.finish();
     if (historian) historian->finish();
     nemesis.await_rest();

@@ -11,6 +11,9 @@ enum class Shape : std::uint8_t {
     four_hundred,    // 400 boxes of one node, 1,600 shards.
 };
 
+// About a third of the small seeds from here on have dials. Earlier ones are pinned by tests, and must not change.
+constexpr std::uint64_t first_seed_with_dials = 1'000'000'000;
+
 struct Outcome {
     std::vector<std::string> problems;
     Duration longest_wait{};  // While the pause was promised.

@@ -51,7 +51,7 @@ function(whole_example name type)
     add_dependencies(test_kit_test manual_${name})
 endfunction()
 whole_example(billing Customer)
-whole_example(shops Shop)
+whole_example(households Household)
 
 example_with("struct ForQuote" asking)
 file(GENERATE OUTPUT ${examples}/asking.cpp CONTENT "${asking}")

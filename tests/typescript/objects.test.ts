@@ -87,6 +87,40 @@ const asInNode: Record<string, string> = {
         "text = ''; for (const [, job] of ctx.state((p) => p.jobs)) { text += job; await meddle(); }",
         "this.jobs.delete(2); this.jobs.set(4, 'd')",
     ),
+    "a loop over a Map whose last key others delete and set again": process(
+        "jobs = new Map([[1, 'a'], [2, 'b']]); events = 0;",
+        "text = ''; for (const [, job] of ctx.state((p) => p.jobs)) { text += job; await meddle(); await meddle(); }",
+        "if ([3, 6].includes(++this.events)) { this.jobs.delete(2); this.jobs.set(2, this.events < 6 ? 'b' : 'c'); }",
+    ),
+    "a loop over a Set in a Store, whose last item ctx.state deletes and adds again": process(
+        "all = new Store<Int, Set<string>>();",
+        `text = ""; ctx.state((p) => p.all.set(1, new Set("ab")));
+        for (const job of ctx.state((p) => p.all.get(1)!)) {
+            text += job; await meddle();
+            if (job === "b" && text.length < 4) ctx.state((p) => { p.all.get(1)!.delete(job); p.all.get(1)!.add(job); });
+        }`,
+    ),
+    "objects that ctx.state reaches through a local class, an accessor or a prototype": process(
+        "sold: Ticket[] = [];",
+        `const [a, b, c, d] = [{ ...ticket }, { ...ticket }, { ...ticket }, { ...ticket }];
+        class Base extends Array { sell(p: P) { p.sold.push(a); } }
+        class Step extends Base { static next() { return b; } get last() { return c; } }
+        const step = new Step(), heir = Object.create({ d }) as { d: Ticket };
+        ctx.state((p) => { step.sell(p); p.sold.push(Step.next(), step.last, heir.d); }); await meddle();
+        for (const it of [a, b, c, d]) it.price++; await meddle(); text = ctx.state((p) => JSON.stringify(p.sold))`,
+    ),
+    "a DataView of the process's typed array": process(
+        "bytes = new Uint8Array(2); n = 0;",
+        `const view = new DataView(ctx.state((p) => p.bytes).buffer); ctx.state((p) => { p.n = view.byteLength; });
+        await meddle(); view.setUint16(0, 258); await meddle(); text = ctx.state((p) => p.bytes.join())`,
+    ),
+    "the holes of arrays": process(
+        "hours: (Int | undefined)[] = []; spare = new Array<Int | undefined>(3); head = { id: '' }; rows = new Store<Int, (Int | undefined)[]>();",
+        `const hours = ctx.state((p) => p.hours); await meddle(); ctx.state((p) => { delete p.hours[1]; p.hours.length = 9; });
+        await ctx.sleep(1);
+        text = ctx.state((p) => [hours, p.spare, p.rows.get(1)!, Reflect.get(p.head, "more") as Int[]].map((it) => Object.keys(it) + "/" + it.length).join(" "))`,
+        "this.hours[1] = this.hours[5] = 2; this.hours[3] = undefined; this.rows.set(1, [, 1]); Object.assign(this.head, { more: [1, , ,] })",
+    ),
     "an object that lies in a #private field": `class Safe { #it = { seat: "", price: 1 }; get it() { return this.#it; } }
         ${process(
             "last?: Ticket;",
@@ -120,6 +154,20 @@ const parking: Record<string, [program: string, why: RegExp]> = {
         ),
         /share their bytes, as after subarray/,
     ],
+    "stores a new array over its DataView's buffer": [
+        process(
+            "bytes?: Uint8Array;",
+            "const view = new DataView(new ArrayBuffer(2)); ctx.state((p) => { p.bytes = new Uint8Array(view.buffer); }); await meddle()",
+        ),
+        /a typed array over a buffer of its handler's/,
+    ],
+    "stores a new array around its own": [
+        process(
+            "bytes?: Uint8Array;",
+            "const part = new Uint8Array(4).subarray(2); ctx.state((p) => { p.bytes = new Uint8Array(part.buffer); }); await meddle()",
+        ),
+        /a typed array over a buffer of its handler's/,
+    ],
     "gets an object of a class": [
         `class Free { seat = ""; price = 0 } ${process("", "text = ctx.state((): Ticket => new Free()).seat")}`,
         /must be plain data, but holds an object of a class/,
@@ -132,6 +180,24 @@ const parking: Record<string, [program: string, why: RegExp]> = {
         process("last?: Ticket;", "ctx.state((p) => { p.last = { ...ticket, ...{ sell() {} } }; })"),
         /does not declare must be plain data, but holds a function/,
     ],
+    ...Object.fromEntries(
+        Object.entries({
+            "a Store's objects": ["all = new Store<Int, { bytes: Uint8Array }>();", "p.all.set(n, blob)"],
+            "a Store's strings": ["all = new Store<Int, string>();", "p.all.set(n, line)"],
+            "a list": ["all: string[] = [];", "p.all.push(line)"],
+            "undeclared fields": ["all = new Store<Int, Go>();", "p.all.set(n, { blob })"],
+        }).map(([place, [field = "", storing = ""]]): [string, [string, RegExp]] => [
+            `stores one MiB a thousand times in ${place}`,
+            [
+                process(
+                    field,
+                    `ctx.state((p) => { const blob = { bytes: new Uint8Array(1 << 20) }, line = "x".repeat(1 << 20);
+                    for (let n = 0; n < 1000; n++) ${storing}; })`,
+                ),
+                place === "undeclared fields" ? /did more work than/ : /would write more than 64 MiB/,
+            ],
+        ]),
+    ),
     "changes a module's constant through a field": [
         `const usual = { n: 0 }; ${process("limits = usual;", "ctx.state((p) => p.limits.n++)")}`,
         /read-only/,
@@ -198,6 +264,67 @@ await describe("objects", { concurrency: 3 }, () => {
             assert.deepEqual(await textsAfterTheWait(cluster), ["450"]);
         });
     });
+
+    for (const step of ["ctx.state((p) => { p.turn(); }); await ctx.sleep(1)", "await meddle()"]) {
+        test(`cost a journal little when a list of strings moves on by many, in ${step.slice(0, 12)}`, () => {
+            const members = `queue = Array.from({ length: 2000 }, (_, n) => "meter/" + n);
+                turn() { this.queue.push(this.queue.splice(0, 25)[3] + "again"); }`;
+            const body = `const queue = ctx.state((p) => p.queue); for (let n = 0; n < 30; n++) { ${step}; }
+                await ctx.sleep(60_000); text = [queue.length, queue[0], queue.at(-1)].join()`;
+            return withCluster(process(members, body, "this.turn()"), async (cluster) => {
+                await cluster.submit("p/1", "Go");
+                await cluster.runFor(10_000);
+                const { flows } = await cluster.state<{ flows: object }>("p/1");
+                assert.ok(JSON.stringify(flows, ["journal", ...Object.keys(flows)]).length < 50_000);
+                assert.deepEqual(await textsAfterTheWait(cluster), ["1280,meter/750,meter/728again"]);
+            });
+        });
+    }
+
+    test("are let go by the handlers that a deploy drops", () => {
+        const plain = (field: string): string =>
+            `export class P { ${field} log: string[] = []; onMeddle(_: Context, __: Meddle): Go { return {}; } onGo(ctx: Context, __: Go) { ctx.emit<Told>({ text: "" }); } }`;
+        const field = "basket = { items: 0 };";
+        const program = process(
+            `${field} log: string[] = [];`,
+            "const it = ctx.state((p) => p.basket); await ctx.sleep(60_000); it.items++",
+        );
+        return withCluster(program, async (cluster) => {
+            await deployWhileWaiting(cluster, plain(field), ["P.flows", "AwaitEnded"]);
+            await cluster.runFor(65_000);
+            await cluster.deploy(await build(plain("")), ["P.basket"]);
+            assert.deepEqual(await cluster.state("p/1"), { log: [] });
+        });
+    });
+
+    test("that two handlers loop over give each only the entries that are new to it", () => {
+        const body = `text = ""; for (const job of ctx.state((p) => p.jobs)) { text += job; await ctx.sleep(10_000); }`;
+        const program = process("jobs = new Set('a');", body, "this.jobs.clear(); this.jobs.add('a')");
+        return withCluster(program, async (cluster) => {
+            for (const message of ["Go", "Meddle", "Go"]) {
+                await cluster.submit("p/1", message);
+                await cluster.runFor(1000);
+            }
+            assert.deepEqual(await textsAfterTheWait(cluster), ["a", "aa"]);
+        });
+    });
+
+    for (const [when, wait] of Object.entries({ "at once": "", "after a wait": "await meddle();" })) {
+        test(`of a table are copied for each place that stores them ${when}`, () => {
+            const program = `import { table } from "tandem";
+                interface Fares { usual: { ticket: Ticket } } const fares = table<Fares>("fares");
+                ${process(
+                    "sold = new Store<Int, { ticket: Ticket }>(); last: { fare?: { ticket: Ticket } } = {};",
+                    `const fare = ctx.state((_, ctx) => ctx.table(fares).usual), own = { fare }; ${wait}
+                    ctx.state((p) => { p.sold.set(1, fare); p.sold.set(2, fare); p.last = own; }); await meddle();
+                    text = ctx.state((p) => [...p.sold.values(), own.fare, fare].map((it) => it.ticket.price).join())`,
+                    "if (this.last.fare) { this.sold.get(1)!.ticket.price += 5; this.last.fare.ticket.price += 7; }",
+                )}`;
+            return withCluster(program, async (cluster) =>
+                assert.deepEqual(await cluster.call("p/1", "Go"), { text: "5,0,7,0" }),
+            );
+        });
+    }
 
     const places = {
         "a Store": [inbox, keep],
@@ -477,6 +604,53 @@ await describe("objects", { concurrency: 3 }, () => {
         });
     });
 
+    test("show clients a field that they had undeclared, once a deploy declares it with its type", () => {
+        const program = (more: string): string =>
+            `interface Order { id: string; ${more} }
+            ${process(
+                "last?: Order; orders = new Store<Int, Order>();",
+                "",
+                `for (let n = 0; n < 3000; n++) this.orders.set(n, { id: "a", cents: n, due: "soon", tags: [0.5, "x"] } as never);
+                this.last = this.orders.get(7)`,
+            )}`;
+        return withCluster(program(""), async (cluster) => {
+            await cluster.call("p/1", "Meddle");
+            await assert.rejects(
+                cluster.deploy(await build(program("due?: Date"))),
+                /due must be .*stored objects have had undeclared/,
+            );
+            await cluster.deploy(await build(program("cents: Int; fee: Int")));
+            const { last, orders } = await cluster.state<{ last: unknown; orders: Record<number, unknown> }>("p/1");
+            const order = (cents: number): object => ({ id: "a", cents, fee: 0 });
+            assert.deepEqual(
+                [last, ...Object.values(orders)],
+                [order(7), ...Array.from({ length: 3000 }, (_, n) => order(n))],
+            );
+        });
+    });
+
+    const twoPlaces = {
+        "a Set": ["a = new Set<Int>();", "this.a = it.tags"],
+        "its holder": ["a = new Store<Int, { tags: Set<Int> }>();", "this.a.set(1, it)"],
+        "an undeclared field": ["a = { id: '' };", "Object.assign(this.a, it)"],
+    };
+    for (const [what, [field = "", storing = ""]] of Object.entries(twoPlaces)) {
+        test(`keep a deploy from making an array of a Set in only one place, if ${what} lies in another`, () => {
+            const program = (type: string): string =>
+                process(
+                    `${field} b = new Store<Int, { tags: ${type} }>();`,
+                    "text = ctx.state((p) => [...p.b.get(1)!.tags].join())",
+                    `const it = { tags: new Set([4]) }; ${storing}; this.b.set(1, it as never)`,
+                );
+            return withCluster(program("Set<Int>"), async (cluster) => {
+                await cluster.call("p/1", "Meddle");
+                await assert.rejects(cluster.deploy(await build(program("Int[]"))), /whose types now disagree/);
+                await cluster.deploy(await build(program("Set<Int>; note?: string")));
+                assert.deepEqual(await cluster.call("p/1", "Go"), { text: "4" });
+            });
+        });
+    }
+
     test("keep an enum's numbers while one may lie in a field that no type declares", () => {
         const program = `enum Mode { off, on }
             ${process("mode: Mode = Mode.off; head = { id: '' };", "", "Object.assign(this.head, { mode: Mode.on })")}`;
@@ -486,6 +660,52 @@ await describe("objects", { concurrency: 3 }, () => {
                 cluster.deploy(await build(program.replace("off, on", "on, off"))),
                 /must keep its member/,
             );
+        });
+    });
+
+    test("keep the numbers of a message's enum that they have undeclared, until a deploy declares it", () => {
+        const program = (members: string, field = ""): string =>
+            `enum Level { ${members} } interface Report { id: string; level: Level } interface Fault { id: string; ${field} }
+            ${process("last?: Fault; onReport(_: Context, report: Report) { this.last = report; }", "")}`;
+        return withCluster(program("low, high"), async (cluster) => {
+            await cluster.submit("p/1", "Report", { id: "a", level: "high" });
+            await cluster.runUntilSaved();
+            for (const field of ["", "level: Level"])
+                await assert.rejects(
+                    cluster.deploy(await build(program("high, low", field))),
+                    /its member Level.high = 1/,
+                );
+            for (const members of ["low, high", "high, low"])
+                await cluster.deploy(await build(program(members, "level: Level")));
+            assert.deepEqual(await cluster.state("p/1"), { last: { id: "a", level: 0 }, flows: {} }); // That is now high.
+        });
+    });
+
+    test("that are items of a constant list follow a deploy that inserts another before them", () => {
+        const program = (first: string): string => `const tiers = [${first} { kw: 10 }, { kw: 50 }, { kw: 500 }];
+            ${process("tier = { kw: 0 };", "text = ctx.state((p) => String(tiers.indexOf(p.tier)))", "this.tier = tiers[1]!")}`;
+        return withCluster(program(""), async (cluster) => {
+            await cluster.call("p/1", "Meddle");
+            await cluster.deploy(await build(program("{ kw: 1 },")));
+            assert.deepEqual(await cluster.call("p/1", "Go"), { text: "2" });
+        });
+    });
+
+    test("in two large Stores can be cleared at once, and a handler keeps its own", () => {
+        const program = process(
+            "byId = new Store<Int, Ticket>(); byName = new Store<string, Ticket>();",
+            `await meddle(); const it = ctx.state((p) => p.byId.get(7)!); await ctx.sleep(60_000);
+            text = it.price + " " + ctx.state((p) => p.byId.size + p.byName.size)`,
+            `if (this.byId.size >= 300_000) { this.byId.clear(); this.byName.clear(); return {}; }
+            for (let n = 0; n < 5000; n++) {
+                const it = { seat: "", price: this.byId.size }; this.byId.set(it.price, it); this.byName.set("n" + it.price, it);
+            }`,
+        );
+        return withCluster(program, async (cluster) => {
+            await cluster.submit("p/1", "Go");
+            await cluster.runFor(2000);
+            for (let n = 0; n < 60; n++) await cluster.call("p/1", "Meddle");
+            assert.deepEqual(await textsAfterTheWait(cluster), ["7 0"]);
         });
     });
 

@@ -73,6 +73,30 @@ await describe("a receive", { concurrency: 3 }, () => {
         assert.deepEqual(await notes(), ["0"]);
     });
 
+    test("takes its turn among the handlers, even if all messages have one time", async () => {
+        const cluster = await startPoll(`const by = String(ctx.now());
+            for (let n = 0; n < 4; n++) note({ by: (await ctx.receive<Yes>(Infinity)).by + by });`);
+        for (let n = 0; n < 2; n++) {
+            await cluster.submit("poll/1", "Open");
+            await cluster.runFor(1000);
+        }
+        await Promise.all(Array.from({ length: 12 }, () => cluster.submit("poll/1", "Yes", { by: "" })));
+        const takers = await closePoll(cluster);
+        const round = [...new Set(takers)].sort();
+        assert.deepEqual(takers, [...round, ...round, ...round, ...round]);
+    });
+
+    test("keeps its turn, though it is its handler's second of that type", async () => {
+        const cluster = await startPoll(`const by = String(ctx.now());
+            await Promise.all([0, 100].map(async (ms) => { await ctx.sleep(ms); await ctx.receive<Yes>(Infinity); note({ by }); }));`);
+        await cluster.submit("poll/1", "Open");
+        await cluster.runFor(1000);
+        for (let n = 0; n < 4; n++) await cluster.submit("poll/1", "Yes", { by: "" });
+        const takers = await closePoll(cluster);
+        assert.deepEqual(takers, [takers[0], takers[0], takers[3], takers[3]]);
+        assert.ok(Number(takers[0]) < Number(takers[3]));
+    });
+
     story("lets no deploy strand a message that came early", async (cluster, notes) => {
         await cluster.submit("job/1", "Watch", { pauseMs: 30_000 });
         await cluster.submit("job/1", "Fixed", { by: "early" });

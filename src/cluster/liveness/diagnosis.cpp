@@ -384,6 +384,22 @@ void Diagnosis::excuse_takers(const Map& map, std::vector<Trouble>& troubles, In
     }
 }
 
+// The other ends of the cut links of boxes that are down for a link. Either end's word will do, since this box may be
+// one of them, and then gets no report from the other.
+std::vector<BoxId> Diagnosis::cut_ends(const Map& map, const std::vector<Condition>& conditions, Instant now) const {
+    const auto accuses = [accusations = accusations_in(conditions)](BoxId witness, BoxId box) {
+        const std::vector<BoxId>* const accused = accusations(witness);
+        return accused != nullptr && std::ranges::count(*accused, box) > 0;
+    };
+    std::vector<BoxId> ends;
+    for (const BoxId out : roster_.boxes()) {
+        if (map.boxes[out].fault != BoxFault::unreachable || !roster_.hears_of(out, now)) continue;
+        std::ranges::copy_if(roster_.boxes(), std::back_inserter(ends),
+                             [&](BoxId box) { return accuses(out, box) || accuses(box, out); });
+    }
+    return ends;
+}
+
 Diagnosis::Unmended Diagnosis::judge_stalls(const Map& map, std::vector<Condition>& conditions, Instant now) {
     std::vector<Trouble> troubles = find_troubles(map, conditions, now);
     learn_stall_limit(troubles, now);
@@ -396,7 +412,7 @@ Diagnosis::Unmended Diagnosis::judge_stalls(const Map& map, std::vector<Conditio
         });
         if (worst == troubles.end() || excess(*worst) < Duration{}) break;
         const Trouble trouble = *worst;
-        const BoxId culprit = likelier_culprit(trouble, troubles, map);
+        const BoxId culprit = likelier_culprit(trouble, troubles, map, cut_ends(map, conditions, now));
         // A slow box is better than too few.
         if (boxes_at_hand(map, conditions, trouble.fault, culprit) <= copies_per_shard) {
             std::erase_if(troubles, [&](const Trouble& each) { return !each.involves(culprit); });
@@ -439,14 +455,16 @@ void Diagnosis::try_exchange(const Map& map, std::vector<Condition>& conditions,
                              Instant now) {
     std::vector<BoxId> serving;
     std::vector<KeptOut> kept_out;
+    const std::vector<BoxId> ends = cut_ends(map, conditions, now);
     for (const BoxId box : roster_.boxes()) {
         const Box& listed = map.boxes[box];
         const agent_frame::Report* report = conditions[box].report;
         if (conditions[box].fault != BoxFault::none) continue;
         if (listed.serves()) serving.insert(box == unmended.culprit ? serving.begin() : serving.end(), box);
-        // One that misses a box only now and then loses packets, and is no cure.
-        const bool is_cut_off =
-            now - std::max(witnesses_[box].was_ready, witnesses_[box].seemed_lossy) >= stalls_remembered;
+        // One that misses a box only now and then loses packets, and is no cure. One that has become ready because the
+        // other end of its cut link is down too need not serve out its probation.
+        const Instant was_ready = std::ranges::count(ends, box) > 0 ? long_ago : witnesses_[box].was_ready;
+        const bool is_cut_off = now - std::max(was_ready, witnesses_[box].seemed_lossy) >= stalls_remembered;
         if (listed.state == BoxState::down && listed.fault == BoxFault::unreachable && report != nullptr &&
             is_cut_off && !report->accused.empty() && report->in_touch && own_stall(*report) < stall_limit_)
             kept_out.push_back({box, report->accused});

@@ -102,6 +102,8 @@ private:
     [[nodiscard]] std::size_t boxes_at_hand(const Map& map, const std::vector<Condition>& conditions, BoxFault to_cure,
                                             BoxId culprit) const;
     void excuse_takers(const Map& map, std::vector<Trouble>& troubles, Instant now);
+    [[nodiscard]] std::vector<BoxId> cut_ends(const Map& map, const std::vector<Condition>& conditions,
+                                              Instant now) const;
     Unmended judge_stalls(const Map& map, std::vector<Condition>& conditions, Instant now);
     void let_in_for_stuck_shards(const Map& map, std::vector<Condition>& conditions, Instant now);
     void try_exchange(const Map& map, std::vector<Condition>& conditions, const Unmended& unmended, Instant now);

@@ -17,7 +17,8 @@ Duration longest_unexplained(std::vector<Trouble> troubles, std::size_t boxes) {
                     longest_unexplained(std::move(others), boxes - 1));
 }
 
-BoxId likelier_culprit(const Trouble& trouble, const std::vector<Trouble>& all, const Map& map) {
+BoxId likelier_culprit(const Trouble& trouble, const std::vector<Trouble>& all, const Map& map,
+                       std::span<const BoxId> cut_ends) {
     if (!trouble.may_blame_waiter) return trouble.awaited;
     return std::ranges::max({trouble.waiting, trouble.awaited}, {}, [&](BoxId box) {
         std::set<BoxId> partners;
@@ -26,7 +27,7 @@ BoxId likelier_culprit(const Trouble& trouble, const std::vector<Trouble>& all, 
             if (each.waiting == box && each.may_blame_waiter) partners.insert(each.awaited);
         }
         const auto accusers = std::ranges::count(all, box, &Trouble::awaited);
-        return std::tuple(partners.size(), map.boxes[box].strikes, accusers, box);
+        return std::tuple(partners.size(), std::ranges::count(cut_ends, box), map.boxes[box].strikes, accusers, box);
     });
 }
 

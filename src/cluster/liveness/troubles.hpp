@@ -1,6 +1,7 @@
 // What is being waited for in the cluster just now, and the fewest boxes that explain it.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "cluster/map/map.hpp"
@@ -22,8 +23,10 @@ struct Trouble {
 // The longest trouble that is left, however well `boxes` boxes are chosen to take the blame for the rest.
 Duration longest_unexplained(std::vector<Trouble> troubles, std::size_t boxes);
 
-// The end of `trouble` that may be to blame for trouble with more boxes. Of equals, it is the one that has failed more.
-BoxId likelier_culprit(const Trouble& trouble, const std::vector<Trouble>& all, const Map& map);
+// The end of `trouble` that may be to blame for trouble with more boxes. Of equals, it is the one with more cut links
+// to boxes that are down (`cut_ends` names it once for each), and then the one that has failed more.
+BoxId likelier_culprit(const Trouble& trouble, const std::vector<Trouble>& all, const Map& map,
+                       std::span<const BoxId> cut_ends = {});
 
 void forget_troubles_of(BoxId box, std::vector<Trouble>& troubles);
 

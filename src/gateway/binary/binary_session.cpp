@@ -3,19 +3,17 @@
 #include <fmt/format.h>
 
 #include "gateway/binary/binary_consumers.hpp"
+#include "gateway/binary/binary_inputs.hpp"
 #include "gateway/binary/binary_schemas.hpp"
 #include "gateway/binary/binary_subscriptions.hpp"
 #include "gateway/binary/frame_needs.hpp"
 #include "gateway/dispatch/state_reader.hpp"
 #include "gateway/dispatch/weak_caller.hpp"
 #include "gateway/history_check.hpp"
-#include "gateway/http/identity.hpp"
 #include "gateway/http/text.hpp"
 #include "gateway/limits.hpp"
 #include "gateway/refusal.hpp"
-#include "module/schema/json.hpp"
 #include "protocol/client_frames.hpp"
-#include "protocol/expiring_producer.hpp"
 #include "protocol/notice.hpp"
 #include "protocol/sender_limits.hpp"
 
@@ -168,7 +166,7 @@ public:
 
 private:
     // A client of 0.5.1 would take them for damage, and its producer never expires.
-    [[nodiscard]] bool knows_frames_of_0_6() const { return producer_expiry_ != WallTime::max(); }
+    [[nodiscard]] bool knows_frames_of_0_6() const { return inputs_.has_expiring_producer(); }
 
     bool take_preamble(Buffer& input) {
         opened_ = input.size() >= client_preamble.size();
@@ -298,93 +296,14 @@ private:
         told_mark_ = history.seen;
     }
 
-    void on_frame(const from_client::Producer& producer) {
-        producer_name_ = producer.name;
-        producer_ = producer.name.empty() ? std::nullopt : std::optional(producer_id(producer.name));
-        producer_expiry_ = expiry_of_producer(producer.name);
-    }
-
     void on_frame(const from_client::Ping& /*ping*/) { send(to_client::Heartbeat{}); }
 
     void on_frame(const from_client::Describe& describe) { schemas_.take(describe); }
 
-    void on_frame(const from_client::Input& input) {
-        services_.calls().expect_input(input.to, producer_.value_or(ProducerId{}));
-        if (!producer_) throw Refusal("an input needs a producer, and Hello named none");
-        if (input.seq == 0) throw Refusal("a producer numbers its inputs from 1");
-        take_input(input, {});
-    }
-
-    void on_frame(const from_client::KeyedInput& input) {
-        if (input.key.empty() || input.message.empty()) throw Refusal("a key and its message must not be empty");
-        take_input({input.id, input.to, 0, input.message}, input.key);
-    }
-
-    void take_input(const from_client::Input& input, ByteView key) {
-        try {
-            pass_on(input, key, message_to_log(input), {});
-        } catch (const OutdatedInput& refusal) {
-            pass_on(input, key, {}, {.outdated = refusal.what()});
-        } catch (const UnfitInput& refusal) {
-            pass_on(input, key, {}, {.outdated = refusal.what()});
-        }
-    }
-
-    // By its value, as over HTTP, since the repeat may come from another build of the program, or another program.
-    [[nodiscard]] InputDigest digest_under_key(ByteView message) const {
-        const Schema* schema = schemas_.clients_schema_of(message);
-        if (schema == nullptr) schema = services_.catalog.schema_of(message);
-        const auto* const type = schema == nullptr ? nullptr : schema->find_message(schema::fingerprint_in(message));
-        Buffer json;
-        if (type == nullptr || value_to_json(*schema, type->type, message.substr(sizeof type->fingerprint), json))
-            return digest_from(hash64(message, hash64(holder_of(*token_))));
-        return digests_of_json(type->name, json.view(), holder_of(*token_)).by_value;
-    }
-
-    void pass_on(const from_client::Input& input, ByteView key, ByteView message, InputNotes notes) {
-        if (token_->limits.is_narrow() && !message.empty()) require_message(*token_, name_of(message));
-        services_.note_sender(*token_, notes);
-        set_terms(token_->terms);
-        const bool is_converted = message.data() != input.message.data();
-        if (is_converted) notes.digest = digest_from(hash64(input.message));
-        if (const Catalog& catalog = services_.catalog; !input.message.empty())
-            is_converted ? catalog.note_modules(notes) : catalog.note_modules_for_unconverted(notes);
-        request::Input request{input.to, producer_.value_or(ProducerId{}), input.seq, message};
-        if (!key.empty()) {
-            name_by_key(key, request, notes);
-            notes.digest = digest_under_key(input.message);
-        } else if (input.seq == 1 || producer_expiry_ != WallTime::max()) {
-            notes.producer = producer_name_;
-        }
-        if (!services_.calls().send_input(request, shared_from_this(), input.id, notes)) {
-            on_failure(input.id, Failure::busy);
-        }
-    }
-
-    [[nodiscard]] std::string_view name_of(ByteView message) const {
-        const Schema* const schema = services_.catalog.schema_of(message);
-        return schema == nullptr ? ByteView() : schema->find_message(schema::fingerprint_in(message))->name;
-    }
-
-    ByteView message_to_log(const from_client::Input& input) {
-        if (input.message.empty()) {
-            checked_type_of(input.to);
-            return {};
-        }
-        return services_.catalog.input_from_binary(input.to, input.message, schemas_.clients_schema_of(input.message));
-    }
-
-    void on_frame(const from_client::Received& received) {
-        checked_type_of(received.to);
-        if (!producer_) return;
-        Calls& calls = services_.calls();
-        const ShardId shard = calls.shard_of(received.to);
-        const request::ReleaseReplies release{received.to, *producer_, received.seq};
-        if (calls.speaks(since::owned_producers))
-            return calls.tell(shard, request::ReleaseOwnReplies{release, owner_id(token_->owner)});
-        // The producer may be another's. Replies that nobody releases expire.
-        if (!token_->limits.is_narrow()) calls.tell(shard, release);
-    }
+    void on_frame(const from_client::Producer& producer) { inputs_.take(producer); }
+    void on_frame(const from_client::Input& input) { inputs_.take(*token_, input, shared_from_this()); }
+    void on_frame(const from_client::KeyedInput& input) { inputs_.take(*token_, input, shared_from_this()); }
+    void on_frame(const from_client::Received& received) { inputs_.take(*token_, received); }
 
     void on_frame(const from_client::SubscribeInEra& frame) { on_frame(frame.subscribe, frame.era); }
 
@@ -515,9 +434,6 @@ private:
 
     Services& services_;
     std::optional<Grant> token_;
-    std::optional<ProducerId> producer_;
-    std::string producer_name_;
-    WallTime producer_expiry_ = WallTime::max();
     std::size_t arriving_bytes_ = 0;  // Its share of Services::arriving_body_bytes.
     std::size_t state_bytes_ = 0;     // Its share of Services::large_answer_bytes.
     CallId client_knows_ = 0;
@@ -525,6 +441,7 @@ private:
     bool knows_history_ = false;
     std::optional<HistoryMark> told_mark_;  // Empty unless the client keeps marks.
     BinarySchemas schemas_{services_.catalog, *this};
+    BinaryInputs inputs_{services_, schemas_};
     BinarySubscriptions subscriptions_{services_, *this};
     BinaryConsumers consumers_{services_, *this};
     std::shared_ptr<Caller> read_caller_;  // It counts the pending reads, by being shared among them.

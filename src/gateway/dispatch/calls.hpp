@@ -34,9 +34,17 @@ struct CallLimits {
     std::size_t awaited_replies = 100'000;  // Beyond this, no caller is kept waiting for a deferred one.
 };
 
+// An answer names its call by the id alone, and one for an earlier run of the gateway can come at any time: from a
+// mailbox, a subscription or an entry that commits late. So each run begins at a random id, in a range so wide that no
+// two runs meet. It leaves as much room again for ids of eight bytes (journal/bugs/answer-of-an-earlier-run.md).
+constexpr RequestId first_request_id(std::uint64_t random_bits) {
+    constexpr unsigned bits = 55;
+    return random_bits >> (64 - bits);
+}
+
 class Calls {
 public:
-    // Answers meant for an earlier run can still arrive, so `first_id` must be random.
+    // `first_id` must come from `first_request_id`.
     Calls(std::uint32_t shard_count, RequestId first_id, CallLimits limits = {});
 
     [[nodiscard]] const MapPtr& map() const { return map_; }  // Null until the first.

@@ -13,7 +13,7 @@ namespace tandem {
 
 class Dispatcher {
 public:
-    // `first_id` must be random, and under 2^35 so that ids stay short in the log.
+    // `first_id` must come from `first_request_id`.
     Dispatcher(std::uint32_t shard_count, RequestId first_id, CallLimits limits = {})
         : calls_(shard_count, first_id, limits), feeds_(calls_) {}
 

@@ -17,6 +17,7 @@ namespace {
 struct PositionsFound {
     std::uint64_t lowest = UINT64_MAX;
     std::uint64_t highest = 0;
+    std::uint64_t furthest = 0;  // The highest number that any shard has taken, if that has been asked.
 };
 using OnPosition = std::function<void(PositionsFound)>;
 
@@ -79,7 +80,8 @@ OnPosition reporting(const Reply& reply, PositionsFound shared, std::uint64_t wa
     return [reply, shared, wanted, headers](PositionsFound own) {
         const std::uint64_t position = std::max(own.lowest, shared.lowest);
         const std::uint64_t highest = std::max(own.highest, shared.highest);
-        const std::string more = wanted == 0 && highest > position ? fmt::format(R"(,"highest":{})", highest) : "";
+        std::string more = wanted == 0 && highest > position ? fmt::format(R"(,"highest":{})", highest) : "";
+        if (own.furthest > position) more += fmt::format(R"(,"furthest":{})", own.furthest);
         if (position >= wanted)
             return reply.send({.body = fmt::format("{{\"position\":{}{}}}\n", position, more), .headers = headers});
         reply.problem(Status::conflict,
@@ -111,16 +113,29 @@ void report_zero_unless_claimed(Calls& calls, const Reply& reply, const request:
     });
 }
 
+OnPosition adding_furthest(Calls& calls, const Reply& reply, const request::ReadPosition& furthest, OnPosition go_on) {
+    if (!calls.speaks(since::furthest_numbers)) return go_on;
+    return [&calls, reply, furthest, go_on = std::move(go_on)](PositionsFound own) {
+        ask_for_position(calls, reply, furthest, [own, go_on](PositionsFound found) {
+            go_on({own.lowest, own.highest, found.highest});
+        });
+    };
+}
+
 }  // namespace
 
 void get_position(Exchange& exchange) {
     const ProducerId producer = producer_id(exchange.target.segments().at(2));
     const request::ReadPosition claim{producer, reach_of_claims(exchange.token)};
-    const std::string headers = fmt::format("Tandem-Timeline: {}\r\n", timeline_of(exchange.services.map()));
-    const auto read = [&calls = exchange.services.calls(), reply = exchange.reply, producer, claim, headers](
+    const Map& map = exchange.services.map();
+    const std::string headers = fmt::format("Tandem-Timeline: {}\r\nTandem-Cluster: {:08x}\r\n", timeline_of(map),
+                                            static_cast<std::uint32_t>(map.latest_origin()));
+    const request::ReadPosition furthest{producer, reach_of_furthest(reach_of(exchange.token))};
+    const auto read = [&calls = exchange.services.calls(), reply = exchange.reply, producer, claim, furthest, headers](
                           std::uint64_t reach, PositionsFound shared) {
         ask_for_position(calls, reply, request::ReadPosition{producer, reach}, [=, &calls](PositionsFound own) {
-            const auto report = std::bind_front(reporting(reply, shared, 0, headers), own);
+            const auto report =
+                std::bind_front(adding_furthest(calls, reply, furthest, reporting(reply, shared, 0, headers)), own);
             if (own.lowest != 0 || shared.lowest != 0) return report();
             report_zero_unless_claimed(calls, reply, claim, report);
         });

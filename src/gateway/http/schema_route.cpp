@@ -113,7 +113,10 @@ void get_schema(Exchange& exchange) {
     const schema::Schema* schema = exchange.services.catalog.current();
     if (schema == nullptr) throw Refusal(no_code_yet, Status::not_found);
     if (exchange.target.flag("encoded").value_or(false)) {
-        return exchange.reply.send({.body = schema->encoded(), .content_type = "application/octet-stream"});
+        return exchange.reply.send(
+            {.body = schema->encoded(),
+             .content_type = "application/octet-stream",
+             .headers = exchange.services.catalog.is_changing_types() ? "Tandem-Deploying: true\r\n" : ""});
     }
     TypeSpeller speller(*schema);
     json::object processes;

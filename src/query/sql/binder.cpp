@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <charconv>
+#include <cmath>
+#include <numeric>
 
 #include "module/schema/calendar.hpp"
 #include "module/schema/enums.hpp"
@@ -46,21 +48,27 @@ bool is_start_of_date(std::string_view text, std::string_view date) {
     return text.size() <= date.size() && std::ranges::equal(text, date.substr(0, text.size()), is_alike);
 }
 
-// In a unit such as "1/1000 s since the epoch". A time between two counts becomes a real.
-Value count_of_time(const std::string& text, std::string_view unit) {
-    const std::optional<WallTime> time = parse_iso_time(text);
+// Beside whole counts, a time between two of them is put half way, so that no rounding can make it equal to either.
+Value count_of_time(const std::string& text, Unit unit, bool are_counts_whole) {
+    const std::optional<IsoTime> time = parse_iso_time(text);
     if (!time) {
         throw Failure(fmt::format("{} is no time: write '2027-01-15T08:00:00Z' or '2027-01-15T09:00+01:00'",
                                   schema::in_quotes(text)));
     }
-    std::int64_t seconds = 1;
-    std::int64_t counts = 1;
-    const char* const slash = std::from_chars(unit.begin(), unit.end(), seconds).ptr;
-    if (*slash == '/') std::from_chars(slash + 1, unit.end(), counts);
-    const Integer dividend = Integer{time->time_since_epoch() / std::chrono::microseconds(1)} * counts;
-    const Integer divisor = Integer{seconds} * std::micro::den;
-    if (dividend % divisor == 0) return Value::of_integer(dividend / divisor);
-    return Value::of_real(static_cast<double>(dividend) / static_cast<double>(divisor));
+    const Integer nanoseconds =
+        Integer{time->whole.time_since_epoch().count()} * std::nano::den + time->fraction.count();
+    const Integer divisor = Integer{unit.seconds} * std::nano::den;
+    Integer dividend = 0;
+    if (__builtin_mul_overflow(nanoseconds, unit.counts, &dividend)) refuse_overflow();
+    const Integer quotient = dividend / divisor;
+    if (dividend % divisor == 0) return Value::of_integer(quotient);
+    const auto whole = static_cast<double>(quotient);
+    if (!are_counts_whole)
+        return Value::of_real(whole + static_cast<double>(dividend % divisor) / static_cast<double>(divisor));
+    constexpr double first_without_halves = 0x1p52;
+    if (std::abs(whole) >= first_without_halves)
+        throw Failure(fmt::format("{} is finer than the field's unit: round it", schema::in_quotes(text)));
+    return Value::of_real(whole + (dividend < 0 ? -0.5 : 0.5));
 }
 
 // With a backslash as its escape.
@@ -81,6 +89,34 @@ std::string excerpt_of(const Expression& expression) {
     constexpr std::size_t longest = 100;
     const std::string text = spell(expression);
     return text.size() <= longest ? text : text.substr(0, longest) + "...";
+}
+
+[[noreturn]] void refuse_unlike_units(const Expression& left, const Expression& right) {
+    throw Failure(
+        fmt::format("{} and {} count different units of time: multiply one of them first, into the other's unit",
+                    excerpt_of(left), excerpt_of(right)));
+}
+
+std::optional<std::int64_t> factor_in(const Expression& expression) {
+    if (expression.kind != Expression::Kind::number) return std::nullopt;
+    const char* const last = expression.word.data() + expression.word.size();
+    double factor = 0;
+    const bool is_read = std::from_chars(expression.word.data(), last, factor).ptr == last;
+    constexpr double first_inexact = 0x1p53;
+    if (!is_read || factor != std::floor(factor) || std::abs(factor) >= first_inexact) return std::nullopt;
+    return static_cast<std::int64_t>(factor);
+}
+
+Measure measure_of(Op op, const Expression& operation, const Measure& left, const Measure& right) {
+    const std::vector<Expression>& operands = operation.operands;
+    if (op == Op::multiply) {
+        if (right.units.empty()) return left.multiplied(factor_in(operands[1]));
+        return left.units.empty() ? right.multiplied(factor_in(operands[0])) : Measure{};
+    }
+    if (op == Op::divide && right.units.empty()) return left.divided(factor_in(operands[1]));
+    const std::optional<Measure> shared = shared_measure(left, right);
+    if (!shared) refuse_unlike_units(operands[0], operands[1]);
+    return op == Op::divide ? Measure{} : *shared;
 }
 
 }  // namespace
@@ -206,7 +242,9 @@ Bound Binder::bind_field(const Expression& field) {
     }
     auto cell = std::ranges::find(fields_, path);
     if (cell == fields_.end()) cell = fields_.insert(cell, path);
-    return {add({Op::cell, static_cast<std::uint32_t>(cell - fields_.begin())}), form_of(id)};
+    Bound bound{add({Op::cell, static_cast<std::uint32_t>(cell - fields_.begin())}), form_of(id)};
+    if (const std::optional<Unit> unit = unit_of(schema_.type(id))) bound.measure.units = {*unit};
+    return bound;
 }
 
 std::string Binder::describe(const Expression& expression, const Form& form) const {
@@ -232,7 +270,7 @@ Bound Binder::bind_number(const Expression& expression, std::string_view user) {
     const Bound bound = bind(expression);
     if (!is_numeric(bound.form))
         throw Failure(fmt::format("{} needs a number, but {}", user, describe(expression, bound.form)));
-    return {bound.term, {bound.form.sort == Sort::real ? Sort::real : Sort::integer}};
+    return {bound.term, {bound.form.sort == Sort::real ? Sort::real : Sort::integer}, bound.measure};
 }
 
 Bound Binder::bind_call(const Expression& call) {
@@ -243,14 +281,17 @@ Bound Binder::bind_call(const Expression& call) {
         const Bound counted = counts_rows ? constant(Value::of_truth(true), Sort::truth) : bind(argument);
         return {aggregate(Function::count, counted), {Sort::integer}};
     }
-    if (call.word == "avg") return {aggregate(Function::avg, bind_number(argument, "avg")), {Sort::real}};
+    if (call.word == "avg") {
+        const Bound averaged = bind_number(argument, "avg");
+        return {aggregate(Function::avg, averaged), {Sort::real}, averaged.measure};
+    }
     const Bound bound = call.word == "sum" ? bind_number(argument, "sum") : bind(argument);
     require_comparable(argument, bound, call.word);
     return {aggregate(call.word == "sum"   ? Function::sum
                       : call.word == "min" ? Function::min
                                            : Function::max,
                       bound),
-            bound.form};
+            bound.form, bound.measure};
 }
 
 Bound Binder::bind_operation(const Expression& operation) {
@@ -283,13 +324,14 @@ Bound Binder::bind_arithmetic(const Expression& operation) {
     static const std::map<std::string, Op> ops{
         {"+", Op::add}, {"-", Op::subtract}, {"*", Op::multiply}, {"/", Op::divide}, {"%", Op::remainder}};
     const Op op = ops.at(operation.word);
-    const Bound left = bind_number(operation.operands[0], operation.word);
-    if (operation.operands.size() == 1) return op == Op::add ? left : Bound{add({Op::negate, left.term}), left.form};
+    Bound left = bind_number(operation.operands[0], operation.word);
+    if (operation.operands.size() == 1)
+        return op == Op::add ? left : Bound{add({Op::negate, left.term}), left.form, left.measure};
     const Bound right = bind_number(operation.operands[1], operation.word);
     const Sort sort = std::max(left.form.sort, right.form.sort);
     if (op == Op::remainder && sort == Sort::real)
         throw Failure(fmt::format("% needs integers, but {} has a real", excerpt_of(operation)));
-    return {add({op, left.term, right.term}), {sort}};
+    return {add({op, left.term, right.term}), {sort}, measure_of(op, operation, left.measure, right.measure)};
 }
 
 TermId Binder::compare(std::string_view word, const Expression& left, Bound one, const Expression& right, Bound other) {
@@ -308,18 +350,38 @@ void Binder::make_alike(const Expression& left, Bound& one, const Expression& ri
     if (is_numeric(one.form) != is_numeric(other.form))
         throw Failure(
             fmt::format("cannot compare them: {}, and {}", describe(left, one.form), describe(right, other.form)));
-    const auto unit_of = [&](const Form& form) { return form.sort == Sort::date ? schema_.type(*form.type).name : ""; };
-    if (unit_of(one.form) == unit_of(other.form)) return;
+    put_in_one_unit(left, one, right, other);
+    const auto kind_of = [&](const Form& form) { return form.sort == Sort::date ? schema_.type(*form.type).name : ""; };
+    if (kind_of(one.form) == kind_of(other.form)) return;
     one = as_text(one);
     other = as_text(other);
+}
+
+// Two times or durations are counted in the largest unit that divides both of theirs.
+void Binder::put_in_one_unit(const Expression& left, Bound& one, const Expression& right, Bound& other) {
+    if (shared_measure(one.measure, other.measure)) return;
+    if (one.measure.is_scaled || other.measure.is_scaled) refuse_unlike_units(left, right);
+    const Unit first = one.measure.units.front();
+    const Unit second = other.measure.units.front();
+    const std::int64_t seconds = std::gcd(first.seconds, second.seconds);
+    const std::int64_t counts = std::gcd(first.counts, second.counts);
+    const auto scale = [&](Bound& bound, Unit own, Unit others) {
+        const Integer factor = Integer{own.seconds / seconds} * (others.counts / counts);
+        if (factor == 1) return;
+        bound = {add({Op::multiply, bound.term, constant(Value::of_integer(factor), Sort::integer).term}),
+                 {bound.form.sort}};
+    };
+    scale(one, first, second);
+    scale(other, second, first);
 }
 
 // Text in quotes beside an enum names an enumerator, and beside a date or a time is one.
 void Binder::read_as(const Form& form, const Expression& expression, Bound& bound) try {
     if (expression.kind != Expression::Kind::text || !form.type) return;
     const schema::Type& type = schema_.type(*form.type);
-    if (schema::is_number(type) && type.name.ends_with("since the epoch") && schema_.clock_of(*form.type).empty()) {
-        bound = constant(count_of_time(expression.word, type.name), form.sort);
+    if (const auto unit = unit_of(type);
+        unit && type.name.ends_with("since the epoch") && schema_.clock_of(*form.type).empty()) {
+        bound = constant(count_of_time(expression.word, *unit, schema::is_integer(type)), form.sort);
         return;
     }
     std::uint64_t bits = 0;

@@ -6,12 +6,14 @@
 
 #include "query/answer.hpp"
 #include "query/sql/syntax.hpp"
+#include "query/sql/units.hpp"
 
 namespace tandem::query::sql {
 
 struct Bound {
     TermId term = 0;
     Form form;
+    Measure measure;
 };
 
 // The one name that matches exactly, or else the only one that differs just in case. Empty if there is none.
@@ -55,6 +57,7 @@ private:
     TermId bind_like(const Expression& like);
     TermId compare(std::string_view word, const Expression& left, Bound one, const Expression& right, Bound other);
     void make_alike(const Expression& left, Bound& one, const Expression& right, Bound& other);
+    void put_in_one_unit(const Expression& left, Bound& one, const Expression& right, Bound& other);
     void read_as(const Form& form, const Expression& expression, Bound& bound);
     Bound as_text(const Bound& bound);
 

@@ -19,8 +19,8 @@ bool lacks_known_commit(Position end, const ShardPlan& plan, Replica& replica) {
 
 }  // namespace
 
-Claim::Claim(LaneContext& lane, Replica& replica, Term term, Epoch first_epoch)
-    : lane_(lane), replica_(replica), term_(term) {
+Claim::Claim(LaneContext& lane, Replica& replica, Term term, Epoch first_epoch, std::optional<Term> renews)
+    : lane_(lane), replica_(replica), term_(term), renews_(renews) {
     votes_.push_back({lane.self.box, first_epoch, replica.reach().value(), replica.has_lost_entries()});
 }
 
@@ -75,7 +75,9 @@ void Claim::advance() {
     if (lane_.now >= repeat_at_) {
         repeat_at_ =
             lane_.now + std::clamp(lane_.now - began_, lane_.tuning.claim_stagger / 2, lane_.tuning.probe_after);
-        send_to_all(peer::Claim{replica_.shard(), term_, replica_.log().last_position(), replica_.has_state()});
+        const Position last = replica_.log().last_position();
+        renews_ ? send_to_all(peer::Renewal{replica_.shard(), term_, last, *renews_})
+                : send_to_all(peer::Claim{replica_.shard(), term_, last, replica_.has_state()});
     }
     // Alone it could be a quorum of three members, and would then fence itself whenever it was cut off.
     if (state_ != State::open || votes_.size() == 1) return;
@@ -107,6 +109,10 @@ void Claim::splice_from_disks() {
     const bool is_all = has_heard_all(map, plan, from, votes_);
     // Another answer may yet make a quorum that needs no disk.
     if (quorum == Quorum::lacking || (!is_all && lane_.now - began_ < 2 * lane_.peers.patience())) return;
+    if (renews_) {
+        state_ = State::outdated;
+        return;
+    }
 
     if (!recovery_) {
         recovery_.emplace(lane_, replica_.shard());

@@ -1,5 +1,8 @@
 // One box's bid to lead a shard in a new term. It wins once a quorum has promised, and its own log is the furthest
 // among them. The claimant binds itself only then, so a claim that nobody answers disturbs nothing.
+//
+// A primary's claim can *renew* its present term, which goes on committing meanwhile. Promises then say nothing of how
+// far that term has come, so a renewal wins only with the primary's own log (journal/renewing-a-term.md).
 #pragma once
 
 #include "replication/election/quorum.hpp"
@@ -17,9 +20,10 @@ public:
     };
 
     // The replica must have read its disk.
-    Claim(LaneContext& lane, Replica& replica, Term term, Epoch first_epoch);
+    Claim(LaneContext& lane, Replica& replica, Term term, Epoch first_epoch, std::optional<Term> renews);
 
     [[nodiscard]] Term term() const { return term_; }
+    [[nodiscard]] bool is_renewal() const { return renews_.has_value(); }
     [[nodiscard]] State state() const { return state_; }
     [[nodiscard]] std::span<const Vote> votes() const { return votes_; }
 
@@ -40,6 +44,7 @@ private:
     LaneContext& lane_;
     Replica& replica_;
     Term term_;
+    std::optional<Term> renews_;
     State state_ = State::open;
     std::vector<Vote> votes_;  // The claimant's own comes first.
     std::optional<Recovery> recovery_;

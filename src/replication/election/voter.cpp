@@ -33,21 +33,29 @@ Term Voter::draw_term() {
     return highest_seen_ = term_of(epoch, last + 1, lane_.self.box);
 }
 
-void Voter::promise(Term term) {
-    on_claim(term);
+void Voter::follow(Term term) {
+    if (term != renewed_) on_claim(term);
     believed_until_ = lane_.now + probes_missed * lane_.tuning.idle_probe_after;
     if (std::exchange(last_primary_, leader_) == leader_) return;
     changes_ = std::min(recent_changes() + 1, free_changes + most_doublings);
     changed_at_ = lane_.now;
 }
 
-void Voter::on_claim(Term term) {
+void Voter::on_claim(Term term, std::optional<Term> renews) {
     TANDEM_CHECK(term >= promised_);
+    // A rival that has had this box's promise meanwhile relies on it.
+    const bool is_unfenced = renews == promised_ || renews == renewed_;
+    renewed_ = is_unfenced ? renews : std::nullopt;
     promised_ = term;
     note(term);
     leader_ = box_of(term);
     successor_.reset();
     believed_until_ = lane_.now + lane_.tuning.idle_probe_after + 2 * lane_.peers.patience();
+}
+
+void Voter::refuse_below(Term term) {
+    if (term > promised_) on_claim(term);
+    if (renewed_ < term) renewed_.reset();
 }
 
 void Voter::on(const peer::Resign& resign) {

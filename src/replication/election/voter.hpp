@@ -18,9 +18,12 @@ public:
     Term draw_term();
     void note(Term seen) { highest_seen_ = std::max(highest_seen_, seen); }
 
+    [[nodiscard]] bool may_follow(Term term) const { return term >= promised_ || term == renewed_; }
     // From here on lower terms are refused, and the term's box is taken to lead, or to be about to.
-    void promise(Term term);
-    void on_claim(Term term);
+    void follow(Term term);
+    // Likewise, but for the term that the claim renews, if this box could follow that until now.
+    void on_claim(Term term, std::optional<Term> renews = std::nullopt);
+    void refuse_below(Term term);
     void on(const peer::Resign& resign);
     // Having turned a claimant away, this box should claim in its place.
     void take_first_turn();
@@ -48,6 +51,7 @@ private:
     ShardId shard_;
     Epoch first_epoch_;
     Term promised_;
+    std::optional<Term> renewed_;  // Its primary claims `promised_`.
     Term highest_seen_;
     std::optional<BoxId> leader_;
     Instant believed_until_;

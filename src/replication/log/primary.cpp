@@ -15,9 +15,9 @@ Primary::Primary(LaneContext& lane, Replica& replica) : lane_(lane), replica_(re
     replica_.execute_ahead(true);
 }
 
-void Primary::begin_term(Term term, std::span<const Vote> votes) {
+void Primary::begin_term(Term term, std::span<const Vote> votes, bool is_renewal) {
     seal();
-    replicator_ = std::make_unique<Replicator>(lane_, replica_, term, votes);
+    replicator_ = std::make_unique<Replicator>(lane_, replica_, term, votes, is_renewal ? replicator_.get() : nullptr);
     log(event::Begin{wire::Fixed64{lane_.ports.random_seed()}});
     in_outage_ = timers_wait_ = false;
     self_contained_.clear();

@@ -23,7 +23,7 @@ public:
     Primary(LaneContext& lane, Replica& replica);
 
     // Called for each claim that this box wins, the first included.
-    void begin_term(Term term, std::span<const Vote> votes);
+    void begin_term(Term term, std::span<const Vote> votes, bool is_renewal);
     // Ships what it has, and tells the members. What has not left the gate is the next primary's to send.
     void resign(const peer::Resign& resign);
     [[nodiscard]] Term term() const { return replicator_->term(); }

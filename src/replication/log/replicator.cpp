@@ -46,7 +46,8 @@ bool are_worth_packing_together(ByteView entries, std::uint64_t count) {
 
 }  // namespace
 
-Replicator::Replicator(LaneContext& lane, Replica& replica, Term term, std::span<const Vote> votes)
+Replicator::Replicator(LaneContext& lane, Replica& replica, Term term, std::span<const Vote> votes,
+                       const Replicator* renewed)
     : lane_(lane), replica_(replica), term_(term), first_of_term_(replica.log().last() + 1) {
     const Log& log = replica.log();
     // A wrong guess costs a round trip, since the first probe goes with the first entry.
@@ -58,7 +59,15 @@ Replicator::Replicator(LaneContext& lane, Replica& replica, Term term, std::span
         const LogIndex start = vote == votes.end() ? guess : log.last_that_may_lead_to(vote->reach);
         followers_.push_back({.box = member.box, .sent = start, .window_start = start, .steady_since = lane.now});
         followers_.back().is_owed_a_burst = has_kept_a_burst;
+        if (renewed == nullptr || (vote != votes.end() && vote->first_epoch > epoch_of(renewed->term_))) continue;
+        const auto before = std::ranges::find(renewed->followers_, member.box, &Follower::box);
+        if (before == renewed->followers_.end() || !before->has_matched) continue;
+        followers_.back().sent = before->sent;
+        followers_.back().window_start = before->window_start;
     }
+    if (renewed == nullptr) return;
+    renewed_ = {renewed->term_, renewed->first_of_term_, renewed->followers_};
+    saved_ = renewed->saved_;
 }
 
 void Replicator::ship() {
@@ -242,7 +251,17 @@ Replicator::Follower* Replicator::heed(BoxId from, Term term, LogIndex held, boo
     return &*follower;
 }
 
+void Replicator::take_late(BoxId from, const peer::Ack& ack) {
+    const auto follower = std::ranges::find(renewed_->followers, from, &Follower::box);
+    if (follower == renewed_->followers.end() || ack.held < follower->held || ack.held >= first_of_term_) return;
+    TANDEM_RARE("an answer to a renewed term counts");
+    follower->held = ack.held;
+    follower->unbroken = ack.unbroken;
+    advance_commit();
+}
+
 void Replicator::on(BoxId from, const peer::Ack& ack) {
+    if (renewed_ && ack.term == renewed_->term) return take_late(from, ack);
     if (Follower* follower = heed(from, ack.term, ack.held, ack.unbroken)) ship(*follower);
 }
 
@@ -295,20 +314,30 @@ void Replicator::keep_what_members_lack(LogIndex held_by_all) {
 
 // Older entries count only behind one of this term. A claim trusts the latest term that it finds, and without this an
 // abandoned branch on some disk could outrank them.
-void Replicator::advance_commit() {
+Replicator::OnThree Replicator::on_three(const Followers& followers, LogIndex first) const {
     const Log& log = replica_.log();
     std::array<LogIndex, most_members> held{TANDEM_PLANTED("no-sync") ? log.last() : log.durable()};
     std::array<LogIndex, most_members> unbroken{replica_.is_unbroken() ? log.durable() : LogIndex{}};
-    for (std::size_t place = 0; place < followers_.size(); ++place) {
-        held[place + 1] = followers_[place].held;
-        unbroken[place + 1] = followers_[place].unbroken ? followers_[place].held : LogIndex{};
+    for (std::size_t place = 0; place < followers.size(); ++place) {
+        held[place + 1] = followers[place].held;
+        unbroken[place + 1] = followers[place].unbroken ? followers[place].held : LogIndex{};
     }
-    if (const LogIndex saved = third_highest(unbroken); saved >= first_of_term_ && saved > saved_) {
-        lane_.new_petition |= std::exchange(saved_, saved) == LogIndex{};
-    }
-    keep_what_members_lack(std::ranges::min(std::span(held).first(followers_.size() + 1)));
-    const LogIndex committed = third_highest(held);
-    if (committed < first_of_term_ || committed <= log.committed()) return;
+    const auto if_of_the_term = [&](LogIndex index) { return index >= first ? index : LogIndex{}; };
+    return {if_of_the_term(third_highest(held)), if_of_the_term(third_highest(unbroken))};
+}
+
+void Replicator::advance_commit() {
+    const Log& log = replica_.log();
+    const OnThree own = on_three(followers_, first_of_term_);
+    const OnThree earlier = renewed_ ? on_three(renewed_->followers, renewed_->first) : OnThree{};
+    lane_.new_petition |= !is_settled() && own.unbroken != LogIndex{};
+    saved_ = std::max({saved_, own.unbroken, earlier.unbroken});
+    if (is_settled()) renewed_.reset();
+    LogIndex held_by_all = log.durable();
+    for (const Follower& follower : followers_) held_by_all = std::min(held_by_all, follower.held);
+    keep_what_members_lack(held_by_all);
+    const LogIndex committed = std::max(own.held, earlier.held);
+    if (committed <= log.committed()) return;
     if (stuck_since_ != Instant::max())
         lane_.figures.longest_commit = std::max(lane_.figures.longest_commit, lane_.now - stuck_since_);
     stuck_since_ = committed < log.last() ? lane_.now : Instant::max();
@@ -409,6 +438,14 @@ void Replicator::probe(Follower& follower, bool skips, bool repairs) {
                                          .stamp = lane_.now});
 }
 
+// Such a box is failing, as a dead one is. Inputs that waited for it would wait for longer than the take-over which
+// they are to shorten, and which would be the shard's third fault (journal/order-of-work.md).
+bool Replicator::is_far_slower(const Follower& follower) const {
+    const Room* const theirs = lane_.rooms.of(follower.box);
+    return theirs != nullptr && theirs->share.is_slowed &&
+           3 * theirs->share.capacity_percent < 2 * lane_.rooms.own().share.capacity_percent;
+}
+
 void Replicator::sweep() {
     const Tuning& tuning = lane_.tuning;
     const Log& log = replica_.log();
@@ -432,7 +469,7 @@ void Replicator::sweep() {
         const bool is_late = owes && lagging_since < lane_.now - lane_.peers.distance_to(follower.box);
         if (is_missed || is_late || follower.differs || follower.readiness != peer::Readiness::ready)
             follower.steady_since = lane_.now;
-        behind += !is_missed && follower.readiness == peer::Readiness::behind ? 1 : 0;
+        behind += !is_missed && follower.readiness == peer::Readiness::behind && !is_far_slower(follower) ? 1 : 0;
         ready += !is_missed && follower.readiness == peer::Readiness::ready ? 1 : 0;
 
         const bool has_news =

@@ -52,15 +52,17 @@ public:
     };
 
     // The map's epoch must be the term's, and the next entry appended its Begin. `votes` say where logs end.
-    Replicator(LaneContext& lane, Replica& replica, Term term, std::span<const Vote> votes);
+    // After a renewal, what the term before has sent is not sent again, and the answers to it still count.
+    Replicator(LaneContext& lane, Replica& replica, Term term, std::span<const Vote> votes, const Replicator* renewed);
 
     [[nodiscard]] Term term() const { return term_; }
     [[nodiscard]] const auto& followers() const { return followers_; }
     [[nodiscard]] LogIndex first_of_term() const { return first_of_term_; }
     [[nodiscard]] bool term_has_committed() const { return replica_.log().committed() >= first_of_term_; }
-    // The last entry that three members hold in unbroken logs, if that is of this term. Otherwise zero.
+    // The last entry that three members hold in unbroken logs, if that is of this term or the renewed one.
     [[nodiscard]] LogIndex saved() const { return saved_; }
-    // No copy is left that could take over soon.
+    [[nodiscard]] bool is_settled() const { return saved_ >= first_of_term_; }
+    // No copy is left that could take over soon, and one on a sound box would if it were given time.
     [[nodiscard]] bool every_backup_is_behind() const { return every_backup_is_behind_; }
     // Commits have waited for long, and the shard has lost a member that could have hidden the late one.
     [[nodiscard]] bool wants_another_member() const;
@@ -82,6 +84,23 @@ public:
     void repair(BoxId box);
 
 private:
+    using Followers = boost::container::static_vector<Follower, most_members - 1>;
+
+    // Its entries commit by its own members' answers to it, as if it had gone on.
+    struct RenewedTerm {
+        Term term{};
+        LogIndex first{};
+        Followers followers;
+    };
+
+    // How far three members of one term have come. Zero if that is short of its first entry.
+    struct OnThree {
+        LogIndex held{};
+        LogIndex unbroken{};
+    };
+
+    [[nodiscard]] OnThree on_three(const Followers& followers, LogIndex first) const;
+    void take_late(BoxId from, const peer::Ack& ack);
     Follower* heed(BoxId from, Term term, LogIndex held, bool unbroken);
     void ship(Follower& follower);
     void ship_through(Follower& follower, LogIndex last);
@@ -94,6 +113,7 @@ private:
     void choose_batched();
     void choose_who_gives_way();
     void keep_what_members_lack(LogIndex held_by_all);
+    [[nodiscard]] bool is_far_slower(const Follower& follower) const;
     [[nodiscard]] bool waits_for_its_batch(const Follower& follower) const;
     [[nodiscard]] LogIndex replayable_by(const Follower& follower) const;
     std::uint64_t hold_back(Follower& follower) const;
@@ -114,7 +134,8 @@ private:
     std::optional<BoxId> vanguard_;
     LogIndex watched_through_{};  // The lane calls on a spare if these entries are late.
     Instant spare_needed_until_;  // One has lately stood in for a member, and so gets every entry at once.
-    boost::container::static_vector<Follower, most_members - 1> followers_;
+    Followers followers_;
+    std::optional<RenewedTerm> renewed_;  // Until this term is settled.
 };
 
 }  // namespace tandem

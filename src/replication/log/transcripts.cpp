@@ -44,8 +44,10 @@ void Transcripts::cut_after(LogIndex index) {
 }
 
 void Transcripts::commit_through(LogIndex index) {
-    for (; !uncommitted_.empty() && uncommitted_.front().logged_at <= index; uncommitted_.pop_front())
+    for (; !uncommitted_.empty() && uncommitted_.front().logged_at <= index; uncommitted_.pop_front()) {
+        if (committed_through_ < went_by_clock_) omissions_logged_at_ = uncommitted_.front().logged_at;
         committed_through_ = uncommitted_.front().through;
+    }
 }
 
 // A term can end amid a transcript's pieces. A next primary whose own differs logs that afresh, or none if it is empty.

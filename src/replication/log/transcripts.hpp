@@ -43,6 +43,8 @@ public:
     [[nodiscard]] LogIndex went_by_clock() const { return went_by_clock_; }
     // By its own clock, the node has left out events that the log may yet say to have run.
     [[nodiscard]] bool may_have_left_out_events() const { return went_by_clock_ > compared_through(); }
+    // Once those transcripts are committed, a copy that knows of this entry's commit has left out the same.
+    [[nodiscard]] LogIndex omissions_logged_at() const { return omissions_logged_at_; }
     // The node may have come to this entry with no transcript, and so have run events that the log says to leave out.
     [[nodiscard]] bool may_have_run_unguided(LogIndex index) const {
         return index <= fed_without_through_ || index > compared_through();
@@ -110,6 +112,7 @@ private:
     LogIndex followed_through_{};
     LogIndex doubted_through_{};
     LogIndex went_by_clock_{};
+    LogIndex omissions_logged_at_{};
     Fifo<LogIndex> unsettled_;  // The entries whose transcripts the node has made,
     std::deque<Made> made_;     // and those of them that are not empty.
 };

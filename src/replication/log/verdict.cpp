@@ -19,7 +19,11 @@ Verdict judge_fault(const LaneContext& lane, const Replica& replica, const Repli
             follower.executed >= step.index || (follower.fault && follower.fault->index > step.index);
         // If this copy told an event to wait, it may meet here a failure that the other met, and parked, earlier.
         const bool may_differ = follower.is_hurried || replica.transcripts().may_have_left_out_events();
-        if (has_passed && !may_differ) return Verdict::own_copy_is_at_fault;
+        if (has_passed && !may_differ) {
+            if (follower.knows_committed >= replica.transcripts().omissions_logged_at())
+                return Verdict::own_copy_is_at_fault;
+            ++awaited;  // It may have run what this copy left out, and is then about to be loaded again.
+        }
         has_one_passed |= has_passed;
         awaits_spare |= follower.only_logs();
         if (has_passed || follower.only_logs()) continue;

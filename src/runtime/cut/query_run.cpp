@@ -55,8 +55,9 @@ bool QueryRun::is_due(std::size_t place) {
     return false;
 }
 
-void QueryRun::prefetch_state(const Process& process) const {
-    const void* const object = process.instance.object();
+void QueryRun::prefetch_state(std::size_t place) const {
+    const void* const object = shard_.processes.state_at(place).object;
+    if (object == nullptr) return;
     placed_ ? placed_->prefetch(object) : prefetch_lines<ProcessTable::state_lines>(object);
 }
 

@@ -33,8 +33,8 @@ public:
     [[nodiscard]] std::optional<std::size_t> first_unread(std::size_t from) const { return unread_.first_from(from); }
     // Whether `read` is still needed for that place. If its name tells all that matters, this deals with it.
     [[nodiscard]] bool is_due(std::size_t place);
-    // These two are for one that is due. The first is for an awake one, once its record has arrived.
-    void prefetch_state(const Process& process) const;
+    // These two are for one that is due. The first is for when its record has arrived.
+    void prefetch_state(std::size_t place) const;
     void read(std::size_t place, Visited& visited);
     // About how long the latest process has taken, beside fetching and saving it.
     std::size_t take_nanoseconds();

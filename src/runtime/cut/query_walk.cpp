@@ -79,13 +79,11 @@ void QueryWalk::fetch_batch(Walker& walker) {
         const bool is_due = run.is_due(*place);
         work_ns_ += name_ns + run.take_nanoseconds();
         if (!is_due) continue;
-        const Process* const awake = processes.awake_at(batch_.emplace_back(*place));
+        const Process* const awake = processes.record_at(batch_.emplace_back(*place));
         awake == nullptr ? processes.prefetch(*place)
                          : prefetch_bytes(awake, sizeof awake->instance + sizeof awake->ties);
     }
-    for (const std::size_t each : batch_) {
-        if (const Process* const awake = processes.awake_at(each)) run.prefetch_state(*awake);
-    }
+    for (const std::size_t each : batch_) run.prefetch_state(each);
 }
 
 void QueryWalk::read_for_all(std::size_t place) {

@@ -47,9 +47,8 @@ bool may_be_ahead_of_switch(const Turn& turn, const Event& event) {
     raise_caution(turn.shard, *process.ties);
     if (!has_run && may_be_ahead_of_switch(turn, event)) make_wait(turn, process, a_switch);
     // So that a process which parks on some copies only is the one that is found to differ.
-    turn.shard.digests.record(hash64("parked"), process, schema::fingerprint_in(opened(event.message)),
+    turn.shard.digests.record(hash64("parked"), process.place, schema::fingerprint_in(opened(event.message)),
                               turn.shard.position.index);
-    turn.shard.digests.keep_name(process);
 }
 
 [[gnu::cold]] void park_as_logged(Turn& turn, Process& process, const Event& event, const event::Park& park) {

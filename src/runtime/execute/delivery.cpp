@@ -114,8 +114,9 @@ void fire_earliest_timer(Turn& turn, Process& process) {
 }
 
 void keep_earliest_timer(Turn& turn, Process& process) {
+    const std::uint64_t id = process.timers.earliest().value_or(TimerKey{}).id;
     const std::string message = take_earliest_timer(turn.shard, process);
-    keep_mail(turn, process, {Cause::timer, process.name(), event_of_timer(message)}, MailEnd::back);
+    keep_mail(turn, process, {Cause::timer, process.name(), event_of_timer(message), {}, id}, MailEnd::back);
 }
 
 void handle_first_mail(Turn& turn, Process& process) {
@@ -124,6 +125,7 @@ void handle_first_mail(Turn& turn, Process& process) {
                             ? ties.waiting_inputs.caller_of(ties.mail.front().input_id())
                             : std::nullopt;
     Mail mail = take_mail(process);
+    if (mail.cause == Cause::timer) mail.seq = 0;  // It is spent now, even if it fails and so returns to the mail.
     turn.workspace.reply.clear();
     const EarlierRun* const earlier = find_earlier_run(turn.shard, process.name());
     const bool had_run = earlier != nullptr;
@@ -159,7 +161,6 @@ void end_process(Turn& turn, Process& process) {
 }
 
 void forget_instance(Turn& turn, Process& process) {
-    turn.shard.digests.keep_name(process);
     turn.shard.timers.remove(process);
     forget_deadlines(turn.shard, process);
     forget_earlier_run(turn.shard, process.name());

@@ -132,7 +132,8 @@ public:
             turn_.killed = true;  // The census has changed.
             return shard_.keys.set_closed(kind == NoteKind::keys_closed);
         }
-        if (std::optional<Finding> finding = shard_.digests.check(reader.rest())) turn_.finding = std::move(finding);
+        if (std::optional<Finding> finding = shard_.digests.check(reader.rest(), shard_.processes))
+            turn_.finding = std::move(finding);
         audit_sample(turn_);
     }
 
@@ -170,6 +171,8 @@ void close_entry(Turn& turn) {
 }  // namespace
 
 std::string describe(const Turn& turn, const Mismatch& mismatch) {
+    if (mismatch.is_of_whole_state)
+        return "an earlier release has left another state than the primary's, so one of the two is being replaced";
     if (mismatch.process.empty()) return "the primary has run other events than this copy";
     const std::string what =
         mismatch.fingerprint == 0
@@ -199,6 +202,9 @@ void execute(Turn& turn, Entry entry) {
     if (static_cast<std::uint32_t>(epoch_of(entry.position.term)) >=
         static_cast<std::uint32_t>(epoch_of(shard.position.term)) + epochs_skipped) [[unlikely]]
         doubt_positions(shard);
+    // An unborn child has no state to compare, and its parent's digests replace its own.
+    const bool is_unlevelled =
+        shard.protocol < since::levelled_copies && shard.has_begun() && !is_unborn(shard, turn.workspace);
     const CommittedMoment last_entry{shard.now, shard.served()};
     shard.position = entry.position;
     turn.has_events = !entry.events.empty();
@@ -220,6 +226,10 @@ void execute(Turn& turn, Entry entry) {
     turn.workspace.transcriber.catch_up(turn, std::numeric_limits<std::uint32_t>::max());
     if (turn.tries_loading) try_loading_all(turn);
     close_entry(turn);
+    if (is_unlevelled && shard.protocol >= since::levelled_copies) [[unlikely]]
+        begin_levelling(shard);
+    if (shard.levelling) [[unlikely]]
+        go_on_levelling(shard);
     shard.residency.tend(turn.workspace.records);
     turn.workspace.spill.write_unwritten();
     if (turn.workspace.checks_indexes) check_indexes(shard);

@@ -39,7 +39,7 @@ using Item = Worklist::Item;
 // Only a process with ties can have work waiting. Asking `awaiting_tick` would cost far more.
 [[gnu::always_inline]] inline bool may_have_backlog(const ShardState& shard, const Item& item) {
     if (shard.awaiting_tick.empty()) return false;
-    const Process* const process = shard.processes.awake_at(item.place, item.to);
+    const Process* const process = shard.processes.record_at(item.place, item.to);
     return process == nullptr || process->ties;
 }
 

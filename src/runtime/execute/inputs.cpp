@@ -1,11 +1,8 @@
 #include "runtime/execute/inputs.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 #include "base/protocol_11.hpp"
-#include "protocol/notice.hpp"
 #include "protocol/sender_limits.hpp"
 #include "runtime/all/broadcast_mail.hpp"
 #include "runtime/consume/refusal_queues.hpp"
@@ -14,8 +11,10 @@
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/batch_line.hpp"
 #include "runtime/execute/delivery.hpp"
+#include "runtime/execute/input_checks.hpp"
 #include "runtime/execute/producer_deletion.hpp"
 #include "runtime/execute/producer_expiry.hpp"
+#include "runtime/execute/repeat_check.hpp"
 #include "runtime/execute/replies.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/outside/positions.hpp"
@@ -38,15 +37,6 @@ bool must_await_switch(const ShardState& shard, const request::Input& input) {
         return type != nullptr && type->find_accepted(input.message) != nullptr;
     };
     return !accepted_by(shard.type_of(input.process)) && accepted_by(shard.prepared->type_of(input.process));
-}
-
-schema::Problem check_input(Turn& turn, const request::Input& input) {
-    if (schema::Problem problem = check_name(turn, input.process)) return problem;
-    const ProcessType* const type = turn.shard.type_of(input.process);
-    if (type == nullptr) return explain_bad_name(turn.shard.program, input.process);
-    if (input.message.size() > limits::message_bytes) return "the message is over the limit of 1 MiB";
-    if (type->find_accepted(input.message) == nullptr) return convert_input(turn, *type, input.message);
-    return schema::validate_input(type->program->schema(), *type->description, input.message);
 }
 
 // Whether the handler would see the input at once. Its own decoding is then the only check needed.
@@ -251,6 +241,8 @@ private:
         must_withhold(turn_, acknowledgement.reply) ? answer(answer::Withheld{}) : answer(acknowledgement);
     }
 
+    [[nodiscard]] RepeatCheck repeat_check() const { return {shard_, input_, notes_, process_, digest_}; }
+
     [[nodiscard]] std::optional<Key> find_key() const {
         if (std::optional<Key> use = shard_.keys.find(input_.process, key_)) return use;
         // As 0.4.0 kept it.
@@ -259,7 +251,7 @@ private:
 
     [[nodiscard]] bool may_repeat_its_number() const {
         if (process_ == nullptr || input_.seq > process_->producers.numbering(input_.producer).seq) return false;
-        return denial().empty() && !had_other_input().value_or(false);
+        return denial().empty() && !repeat_check().had_other_input().value_or(false);
     }
 
     // These three answer the input if they return false. What they look at, no handler can change.
@@ -267,7 +259,7 @@ private:
         const std::optional<Key> use = find_key();
         if (!use) return true;
         note_repeat();
-        const bool is_other = differs([&](InputDigest digest) { return use->had_other_input(digest); });
+        const bool is_other = repeat_check().differs([&](InputDigest digest) { return use->had_other_input(digest); });
         is_other ? answer(answer::Reused{}) : acknowledge_repeat(answer::Duplicate{use->reply});
         return false;
     }
@@ -304,23 +296,6 @@ private:
         return last && !SenderLimits(limits_).covers(SenderLimits(*last)) ? producer_is_anothers : std::string_view();
     }
 
-    [[nodiscard]] Tenure::Sender sender() const {
-        return Tenure::Sender{hash64(notes_.caller, hash64(SenderLimits(limits_).messages()))};
-    }
-
-    // Another token may have used the number up, so that this input would pass for a repeat. If that token had other
-    // messages, only a comparison of the first inputs vouches for it, which a sender that skips numbers never gets.
-    [[nodiscard]] bool is_anothers_number() const {
-        const Tenure* const tenure = process_->producers.find_tenure(input_.producer);
-        if (tenure == nullptr || !notes_.limits) return false;
-        if (tenure->is_anothers(input_.seq, sender(), notes_.skips.has_value())) return true;
-        const ByteView owner = process_->producers.limits(input_.producer).value_or(ByteView());
-        if (SenderLimits(owner).messages() == SenderLimits(limits_).messages()) return false;
-        const ProcessType* const type = shard_.type_of(input_.process);
-        const ProcessType::Accepted* const accepted = type == nullptr ? nullptr : type->find_accepted(input_.message);
-        return notes_.skips || (accepted != nullptr && !SenderLimits(owner).allows(accepted->name));
-    }
-
     [[nodiscard]] std::uint64_t position_reached(const input_note::Skips& skips) const {
         const std::uint64_t shared = position_of(shard_, input_.producer, skips.reach);
         if (limits_.empty()) return shared;
@@ -350,7 +325,7 @@ private:
 
     void answer_for_used_number(std::uint64_t next) {
         Producers& producers = process_->producers;
-        const std::optional<bool> is_other = had_other_input();
+        const std::optional<bool> is_other = repeat_check().had_other_input();
         if (!is_other.value_or(false)) note_repeat();
         producers.set_disputed(input_.producer, is_other.value_or(false));
         if (!is_other && is_unvouched()) return answer(answer::Unvouched{next});
@@ -359,37 +334,7 @@ private:
         *is_other ? answer(answer::Reused{next}) : acknowledge_repeat(answer::Duplicate{reply});
     }
 
-    // Empty if nothing is left to compare it with.
-    [[nodiscard]] std::optional<bool> had_other_input() const {
-        const Producers& producers = process_->producers;
-        // A client of 0.4.0 takes every refusal to leave its number free, and sends a blank to fill that.
-        const ByteView reply = producers.reply(input_.producer, input_.seq);
-        if (input_.message.empty() && notice_in(reply, Notice::Kind::refused)) return false;
-        if (const InputDigest known = producers.digest_of(input_.producer, input_.seq); known != 0)
-            return differs([&](InputDigest digest) { return digest != known; });
-        if (const std::optional<bool> is_other = shard_.recent_inputs.had_other_input(input_, digest_)) {
-            if (!*is_other || notes_.former_digest == 0) return is_other;
-            return shard_.recent_inputs.had_other_input(input_, notes_.former_digest);
-        }
-        if (was_displaced()) return false;
-        if (shard_.blanks.has_number_of(input_)) return !is_blank();
-        // Nobody waits for the answer to a stray copy of such an input, so whoever does has lost count.
-        if (input_.seq <= producers.acknowledged(input_.producer) || is_anothers_number()) return true;
-        return std::nullopt;
-    }
-
     [[nodiscard]] bool is_unvouched() const { return notes_.is_unvouched && shard_.protocol >= since::vouched_repeats; }
-
-    [[nodiscard]] bool was_displaced() const {
-        return !differs([&](InputDigest digest) { return !shard_.displaced_inputs.has(input_, digest); });
-    }
-
-    // An input that only an earlier module accepts has no message either, but it has its digest.
-    [[nodiscard]] bool is_blank() const { return input_.message.empty() && notes_.digest == 0; }
-
-    [[nodiscard]] bool differs(const auto& differs_from) const {
-        return differs_from(digest_) && (notes_.former_digest == 0 || differs_from(notes_.former_digest));
-    }
 
     std::optional<Objection> look_for_room() {
         if (input_.seq == 0) {
@@ -429,13 +374,17 @@ private:
             shard_.displaced_inputs.add({input_.process, input_.producer, before.seq}, before.latest_digest,
                                         shard_.served());
         if (skips_) producers.skip_through(input_.producer, input_.seq - 1);
+        if (notes_.skips && position_reached(*notes_.skips) != 0) [[unlikely]]
+            note_furthest_number(shard_, input_.producer, notes_.skips->reach, input_.seq);
         producers.advance(input_.producer, digest_);
         if (shard_.protocol >= since::owned_producers) {
             producers.set_owner(input_.producer, owner_);
         } else if (notes_.limits) {
             producers.set_limits(input_.producer, limits_);
             if (!limits_.empty())
-                producers.tenure(input_.producer).note_input(sender(), before.seq + 1, input_.seq, digest_, is_blank());
+                producers.tenure(input_.producer)
+                    .note_input(repeat_check().sender(), before.seq + 1, input_.seq, digest_,
+                                repeat_check().is_blank());
         }
         producers.note_acknowledged(input_.producer, notes_.acknowledged);
         if (input_.seq != 1 && digest_ != 0) shard_.recent_inputs.add(input_, digest_);
@@ -444,7 +393,7 @@ private:
 
     void take_blank() {
         use_up_number();
-        if (is_blank()) shard_.blanks.add(input_);
+        if (repeat_check().is_blank()) shard_.blanks.add(input_);
         answer(answer::Saved{});
     }
 
@@ -549,13 +498,6 @@ void take_held_input(Turn& turn, Subscriber client, const request::Input& input,
         return Arrival(turn, client, input, read, read.owner()).answer_held();
     turn.shard.is_settling = true;
     take_input(turn, client, input, notes);
-}
-
-schema::Problem check_name(const Turn& turn, std::string_view name) {
-    constexpr std::size_t longest_name = limits::kib;
-    if (name.size() > longest_name || !is_process_name(name)) return explain_bad_name(nullptr, {});
-    if (turn.shard_of(name) != turn.shard.id) return fmt::format("{} is not on shard {}", name, turn.shard.id);
-    return std::nullopt;
 }
 
 }  // namespace tandem::runtime

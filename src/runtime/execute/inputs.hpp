@@ -26,7 +26,4 @@ private:
     OwnerId owner_ = notes_.owner();
 };
 
-// Why no process of this shard can have that name, whatever the module.
-[[nodiscard]] schema::Problem check_name(const Turn& turn, std::string_view name);
-
 }  // namespace tandem::runtime

@@ -13,7 +13,7 @@ namespace tandem::runtime {
 // For an event that has run.
 [[gnu::always_inline]] inline void account(Turn& turn, Process& process, const Event& event, const Handled& handled) {
     ShardState& shard = turn.shard;
-    shard.digests.record(handled.digest, process, schema::fingerprint_in(event.message), shard.position.index);
+    shard.digests.record(handled.digest, process.place, schema::fingerprint_in(event.message), shard.position.index);
     shard.last_active = process.place + 1;
     Tally& tally = shard.tallies[process.tally];
     tally.inputs += event.cause == Cause::input ? 1 : 0;

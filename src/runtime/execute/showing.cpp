@@ -41,8 +41,7 @@ void settle_shown_state(Turn& turn, std::string_view process) {
         return;
     shown.add(version, logged == nullptr ? own.size() : logged->state.size(), shard.now);
     // Of its own state, or taking the logged one would hide the handler's fault.
-    shard.digests.record(hash64(own.view()), *found, 0, shard.position.index);
-    shard.digests.keep_name(*found);
+    shard.digests.record(hash64(own.view()), found->place, 0, shard.position.index);
     // One who watches a replay wants to see what the handlers do, which may have been mended.
     if (logged != nullptr && logged->state != own.view() && turn.workspace.observer == nullptr)
         adopt(shard, process, logged->state);

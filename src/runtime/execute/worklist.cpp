@@ -121,9 +121,7 @@ void Worklist::begin_fetching(const ShardState& shard, std::size_t event_bytes) 
 }
 
 void Worklist::fetch_for_batches(std::size_t first, const ProcessTable& processes) {
-    for (const Item& item : items_from(first)) {
-        if (const Process* const process = processes.awake_at(item.place)) prefetch_short_vectors(process->instance);
-    }
+    for (const Item& item : items_from(first)) prefetch_short_vectors(processes.state_at(item.place));
     ask_for_states(items_from(first + batch), processes);
     if (processes.knows_receivers()) fetch_receivers_for_batches(first, processes);
     ask_for_records(items_from(first + 2 * batch), processes);
@@ -139,10 +137,8 @@ void Worklist::fetch_receivers_for_batches(std::size_t first, const ProcessTable
     for (const Item& item : items_from(first)) processes.prefetch_state(receiver(item));
 }
 
-void Worklist::search_for_vectors(const Instance& instance) {
+void Worklist::search_for_vectors(const char* state, const ProcessType& type) {
     states_seen_ = 0;
-    const ProcessType& type = instance.type();
-    const auto* const state = static_cast<const char*>(instance.object());
     const std::size_t size = std::min(type.code.size, ProcessTable::state_lines * cache_line);
     for (std::size_t at = 0; at + sizeof(std::vector<char>) <= size; at += sizeof(void*)) {
         if (!short_vector_at(state + at).empty()) type.vector_words |= 1U << (at / sizeof(void*));

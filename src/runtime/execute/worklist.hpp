@@ -64,13 +64,13 @@ private:
 
     // Takes any two words of the state that could be the ends of a short std::vector for that. A wrong guess does no
     // harm. Most states are tried only where others of their type have had one.
-    [[gnu::always_inline]] void prefetch_short_vectors(const Instance& instance) {
+    [[gnu::always_inline]] void prefetch_short_vectors(ProcessTable::State found) {
         constexpr std::uint32_t one_searched_in = 61;  // A prime, so that it keeps in step with no pattern of types.
-        const auto* const state = static_cast<const char*>(instance.object());
+        const auto* const state = static_cast<const char*>(found.object);
         if (state == nullptr) return;
         if (++states_seen_ == one_searched_in) [[unlikely]]
-            search_for_vectors(instance);
-        for (std::uint32_t words = instance.type().vector_words; words != 0; words &= words - 1) {
+            search_for_vectors(state, *found.type);
+        for (std::uint32_t words = found.type->vector_words; words != 0; words &= words - 1) {
             const ByteView items = short_vector_at(state + sizeof(void*) * std::countr_zero(words));
             prefetch_bytes(items.data(), items.size());
         }
@@ -83,7 +83,7 @@ private:
         return bytes - 1 < longest && begin >= lowest_address ? ByteView(reinterpret_cast<const char*>(begin), bytes)
                                                               : ByteView();
     }
-    void search_for_vectors(const Instance& instance);
+    void search_for_vectors(const char* state, const ProcessType& type);
     // Those of the stretch from `first` on, which may be fewer or none.
     [[nodiscard]] std::span<Item> items_from(std::size_t first, std::size_t count = batch) {
         first = std::min(first, count_);

@@ -22,8 +22,11 @@ Payers Payers::of(std::string_view process, const Event& event) {
     constexpr std::size_t telling_bytes = 256;
     const ByteView message = opened(event.message);
     const std::uint64_t handler = handler_of(process, schema::fingerprint_in(message));
-    return {hash64(process) + (event.cause == Cause::input ? 1 : 0), hash64(message.substr(0, telling_bytes), handler),
-            handler, hash64(event.sender, ~static_cast<std::uint64_t>(event.producer))};
+    const bool is_input = event.cause == Cause::input;
+    // An idempotency key names no sender, since the clients of other processes may choose the same.
+    const ByteView sender = is_input && event.seq == 0 ? process : event.sender;
+    return {hash64(process) + (is_input ? 1 : 0), hash64(message.substr(0, telling_bytes), handler), handler,
+            hash64(sender, ~static_cast<std::uint64_t>(event.producer))};
 }
 
 TimeAccounts::Account TimeAccounts::find(std::uint64_t payer) const {

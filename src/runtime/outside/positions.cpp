@@ -10,6 +10,7 @@ namespace tandem::runtime {
 namespace {
 
 constexpr std::size_t most_positions = 10'000;
+constexpr std::size_t entries_for_a_position = 3;  // With its owner and its furthest number.
 
 // They are kept in this order.
 auto key_of_position(const ProducerPosition& position) {
@@ -44,6 +45,15 @@ void note_reading(ShardState& shard, const ProducerPosition& position) {
 // An owner is kept as one more position, so that backups, restores and deletions treat it as they do the others.
 ProducerPosition entry_of_owner(ProducerId producer, std::uint64_t reach, OwnerId owner = {}) {
     return {producer, hash64("owner", reach), static_cast<std::uint64_t>(owner)};
+}
+
+void keep_higher(std::vector<ProducerPosition>& positions, const ProducerPosition& given) {
+    const auto place = place_of_position(positions, given);
+    if (place != positions.end() && key_of_position(*place) == key_of_position(given)) {
+        place->through = std::max(place->through, given.through);
+    } else {
+        positions.insert(place, given);
+    }
 }
 
 // Answers the request, and returns whether the position rose.
@@ -86,7 +96,8 @@ void serve_position(Turn& turn, Subscriber client, const request::RaiseOwnPositi
     std::vector<ProducerPosition>& positions = turn.shard.positions;
     if (own.timeline != present_branch(turn.shard))
         return turn.answer(client, answer::ProducersPosition{position_in(positions, own.raise.to)});
-    if (raise_position(turn, client, own.raise, 2 * most_positions) && position_in(positions, owner) == 0)
+    if (raise_position(turn, client, own.raise, entries_for_a_position * most_positions) &&
+        position_in(positions, owner) == 0)
         positions.insert(place_of_position(positions, owner), owner);
 }
 
@@ -106,9 +117,19 @@ void forget_positions(ShardState& shard, ProducerId producer) {
 
 void restore_positions(ShardState& shard, const item::Positions& saved) {
     if (!std::exchange(shard.has_restored_positions, true)) shard.positions = saved.positions;
-    for (ProducerPosition& each : shard.positions)
-        each.through = std::min(each.through, position_in(saved.positions, each));
+    for (ProducerPosition& each : shard.positions) {
+        if (!is_reach_of_furthest(each.reach))
+            each.through = std::min(each.through, position_in(saved.positions, each));
+    }
     std::erase_if(shard.positions, [](const ProducerPosition& each) { return each.through == 0; });
+    for (const ProducerPosition& each : saved.positions) {
+        if (is_reach_of_furthest(each.reach)) keep_higher(shard.positions, each);
+    }
+}
+
+void note_furthest_number(ShardState& shard, ProducerId producer, std::uint64_t reach, std::uint64_t number) {
+    if (shard.protocol >= since::furthest_numbers)
+        keep_higher(shard.positions, {producer, reach_of_furthest(reach), number});
 }
 
 std::uint64_t position_of(const ShardState& shard, ProducerId producer, std::uint64_t reach) {

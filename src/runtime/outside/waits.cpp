@@ -137,9 +137,12 @@ private:
         std::vector<Candidate> heap;
         for (std::size_t place = 0; place < processes.size(); ++place) {
             const ProcessType* const type = processes.type_at(place);
-            const Process* const awake = processes.awake_at(place);
             if (type == nullptr || type->rules->purposes.empty()) continue;
-            if (awake != nullptr && awake->timers.empty() && !awake->is_behind()) continue;
+            bool may_wait = true;
+            if (!processes.rests(place))
+                processes.peek(place,
+                               [&](const Process& awake) { may_wait = !awake.timers.empty() || awake.is_behind(); });
+            if (!may_wait) continue;
             const std::string_view name = processes.name_at(place);
             if (!name.starts_with(list_.prefix) || name <= list_.after) continue;
             if (heap.size() > most_processes_read) {
@@ -235,8 +238,8 @@ void cancel_timeout_in_mail(Turn& turn, Process& process) {
     const std::optional<Envelope> ask = envelope_in(timer_in_mail(process), Envelope::Kind::timeout);
     if (!ask || find_earlier_run(turn.shard, process.name()) != nullptr) return;
     const std::string message = as_cancelled(*ask);
-    take_mail(process);
-    keep_mail(turn, process, {Cause::timer, process.name(), message}, MailEnd::front);
+    const std::uint64_t id = take_mail(process).seq;
+    keep_mail(turn, process, {Cause::timer, process.name(), message, {}, id}, MailEnd::front);
 }
 
 // It stays a timer, so that exactly one of the reply and the timeout is handled, unless the process cancels it first.

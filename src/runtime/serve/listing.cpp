@@ -48,21 +48,27 @@ public:
     void weigh(const Process& process) {
         constexpr std::size_t cost_of_a_call = 128;
         if (!is_outdated(process)) return;
-        if (process.instance.last_saved_size() >= bytes_left_) return passed_over_.push_back(&process);
+        if (process.instance.last_saved_size() >= bytes_left_)
+            return passed_over_.push_back({process.place, process.instance.last_saved_size()});
         bytes_left_ -= std::min(bytes_left_, save(process) + cost_of_a_call);
     }
 
-    void weigh_one_that_was_passed_over() {
+    void weigh_one_that_was_passed_over(const ProcessTable& processes) {
         if (passed_over_.empty()) return;
-        std::vector<const Process*> large;
+        std::vector<PassedOver> large;
         std::ranges::copy_if(passed_over_, std::back_inserter(large),
-                             [](const Process* process) { return process->instance.last_saved_size() >= most_bytes; });
-        const std::vector<const Process*>& choice = large.empty() ? passed_over_ : large;
-        save(*choice[draw_ % choice.size()]);
+                             [](const PassedOver& each) { return each.bytes >= most_bytes; });
+        const std::vector<PassedOver>& choice = large.empty() ? passed_over_ : large;
+        processes.peek(choice[draw_ % choice.size()].place, [&](const Process& process) { save(process); });
     }
 
 private:
     static constexpr std::size_t most_bytes = 16 * limits::mib;
+
+    struct PassedOver {
+        std::size_t place = 0;
+        std::uint64_t bytes = 0;
+    };
 
     static bool is_outdated(const Process& process) {
         const Instance& instance = process.instance;
@@ -78,7 +84,7 @@ private:
 
     std::uint64_t draw_;
     std::size_t bytes_left_ = most_bytes;
-    std::vector<const Process*> passed_over_;
+    std::vector<PassedOver> passed_over_;
     Buffer state_;
 };
 
@@ -87,10 +93,12 @@ void weigh_changed_states(const ShardState& shard, std::size_t count, std::strin
     StateScale scale(shard);
     const std::size_t start = scale.draw() % (count + 1);
     for (std::size_t step = 0; step < count; ++step) {
-        const Process* const process = shard.processes.awake_at(place_at((start + step) % count));
-        if (process != nullptr && process->name().starts_with(prefix)) scale.weigh(*process);
+        const ProcessTable& processes = shard.processes;
+        const std::size_t place = place_at((start + step) % count);
+        if (processes.rests(place) || !processes.name_at(place).starts_with(prefix)) continue;
+        processes.peek(place, [&](const Process& process) { scale.weigh(process); });
     }
-    scale.weigh_one_that_was_passed_over();
+    scale.weigh_one_that_was_passed_over(shard.processes);
 }
 
 // All that a listing can be sorted by.
@@ -117,9 +125,9 @@ ProcessSummary summarize(const Turn& turn, const Process& process, Detail detail
 
 bool is_listed(const ProcessTable& processes, std::size_t place, const request::List& list) {
     if (processes.is_buried(place) || !processes.name_at(place).starts_with(list.prefix)) return false;
-    const Process* const process = processes.awake_at(place);
+    const Process* const process = processes.record_at(place);
     if (process == nullptr)
-        return processes.habit_at(place).is_parked || (!list.parked_only && processes.type_at(place) != nullptr);
+        return processes.is_parked_at(place) || (!list.parked_only && processes.type_at(place) != nullptr);
     return list.parked_only ? process->is_parked() && !process->awaits_deploy() : process->is_shown();
 }
 

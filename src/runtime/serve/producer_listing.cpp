@@ -62,8 +62,8 @@ answer::Numbers find_numbers(ShardState& shard, const request::FindNumbers& quer
 ProducerListing::ProducerListing(const ShardState& shard) {
     const ProcessTable& processes = shard.processes;
     for (std::size_t place = 0; place < processes.size(); ++place) {
-        if (const Process* const awake = processes.awake_at(place)) {
-            count(*awake);
+        if (!processes.rests(place)) {
+            processes.peek(place, [&](const Process& awake) { count(awake); });
         } else if (const Habit& habit = processes.habit_at(place); habit.only_producer) {
             count(*habit.only_producer, habit.producer_bytes);
         } else if (habit.has_other_producers) {

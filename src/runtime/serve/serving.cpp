@@ -12,6 +12,7 @@
 #include "runtime/deploy/deploy.hpp"
 #include "runtime/deploy/survey.hpp"
 #include "runtime/execute/delivery.hpp"
+#include "runtime/execute/input_checks.hpp"
 #include "runtime/execute/inputs.hpp"
 #include "runtime/execute/producer_deletion.hpp"
 #include "runtime/execute/replies.hpp"

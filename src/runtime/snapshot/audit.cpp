@@ -28,7 +28,7 @@ std::size_t digest_state(Turn& turn, Process& process) {
     state.clear();
     process.save_state(state);
     const std::size_t size = state.size();
-    turn.shard.digests.record(hash64(state.view()), process, 0, turn.shard.position.index);
+    turn.shard.digests.record(hash64(state.view()), process.place, 0, turn.shard.position.index);
     if (size > limits::mib) state = Buffer();
     if (size > limits::state_bytes && !process.is_parked()) {
         park(turn, process, Parked::Why::state,

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "runtime/state/process.hpp"
+#include "runtime/state/process_table.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -21,8 +21,8 @@ Digests::Event Digests::event_at(std::uint64_t event) const {
     return word_at<Event>(trail_.view().end() - (count_ - event) * sizeof(Event));
 }
 
-void Digests::keep_name(const Process& process) {
-    if (!trail_.empty()) kept_names_.push_back({count_, &process, std::string(process.name())});
+void Digests::keep_name(std::size_t place, std::string_view name) {
+    if (!trail_.empty()) kept_names_.push_back({count_, place, std::string(name)});
 }
 
 // Undoes `record`, so that the trail need not hold the digests, which a backup that agrees never looks at.
@@ -56,7 +56,7 @@ wire::Fixed64 Digests::total_of(std::uint64_t events) const {
     return wire::Fixed64{events == forgotten() ? forgotten_total_ : event_at(events - 1).total};
 }
 
-std::optional<Finding> Digests::check(ByteView note) {
+std::optional<Finding> Digests::check(ByteView note, const ProcessTable& processes) {
     wire::Reader reader(note);
     const auto theirs = reader.get<Note>();
     const std::uint64_t end = theirs.first + theirs.digests.size();
@@ -69,7 +69,7 @@ std::optional<Finding> Digests::check(ByteView note) {
         const auto total_before = reader.done() ? std::nullopt : std::optional(reader.get<wire::Fixed64>());
         const bool starts_alike = theirs.first >= forgotten() && theirs.first <= count_ &&
                                   (!total_before || total_before == total_of(theirs.first));
-        finding.cause = locate(theirs.first, theirs.digests, reader.rest(), starts_alike);
+        finding.cause = locate(theirs.first, theirs.digests, reader.rest(), starts_alike, processes);
     }
     forget(shared_end - forgotten());
     const bool is_repeated = std::exchange(has_new_primary_, false) && finding.differs;
@@ -78,25 +78,27 @@ std::optional<Finding> Digests::check(ByteView note) {
 }
 
 // After an earlier difference the events may be out of step, and the first unlike digest is then an innocent's.
-Mismatch Digests::locate(std::uint64_t first, ByteView low_bytes, ByteView high_bytes, bool starts_alike) const {
+Mismatch Digests::locate(std::uint64_t first, ByteView low_bytes, ByteView high_bytes, bool starts_alike,
+                         const ProcessTable& processes) const {
     const std::uint64_t shared_end = std::min(first + low_bytes.size(), count_);
     for (std::uint64_t event = std::max(first, forgotten()); event < shared_end; ++event) {
         const std::uint64_t digest = digest_between(total_of(event), total_of(event + 1));
         const std::size_t place = event - first;
         const bool is_alike = static_cast<char>(digest) == low_bytes[place] &&
                               (place >= high_bytes.size() || static_cast<char>(digest >> 8U) == high_bytes[place]);
-        if (!is_alike) return mismatch_at(event, starts_alike);
+        if (!is_alike) return mismatch_at(event, starts_alike, processes);
     }
-    return shared_end == forgotten() ? Mismatch{} : mismatch_at(shared_end - 1, false);
+    return shared_end == forgotten() ? Mismatch{} : mismatch_at(shared_end - 1, false, processes);
 }
 
-Mismatch Digests::mismatch_at(std::uint64_t event, bool exact) const {
+Mismatch Digests::mismatch_at(std::uint64_t event, bool exact, const ProcessTable& processes) const {
     const Event found = event_at(event);
+    if (found.place == no_place) return {.is_of_whole_state = true};
     const auto kept = std::ranges::find_if(
-        kept_names_, [&](const KeptName& name) { return name.events_before > event && name.address == found.process; });
+        kept_names_, [&](const KeptName& name) { return name.events_before > event && name.place == found.place; });
     const std::uint32_t entries_ago = static_cast<std::uint32_t>(latest_index_) - found.index;
-    return {exact, kept == kept_names_.end() ? std::string(found.process->name()) : kept->name, found.fingerprint,
-            latest_index_ - entries_ago};
+    return {exact, kept == kept_names_.end() ? std::string(processes.name_at(found.place)) : kept->name,
+            found.fingerprint, latest_index_ - entries_ago};
 }
 
 void Digests::forget(std::size_t events) {

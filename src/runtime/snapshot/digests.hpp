@@ -13,13 +13,14 @@
 
 namespace tandem::runtime {
 
-struct Process;
+class ProcessTable;
 
 struct Mismatch {
     bool exact = false;  // If not, the difference is at this event or one shortly before it.
     std::string process;
     std::uint32_t fingerprint = 0;  // Of the event's message; zero for an audit of the state.
     LogIndex index{};
+    bool is_of_whole_state = false;  // See levelling.hpp.
 };
 
 // What a logged note has shown that is news.
@@ -31,8 +32,8 @@ struct Finding {
 
 class Digests {
 public:
-    // `process` is not copied, so it must stay where it is until `keep_name` has been called for it.
-    [[gnu::always_inline]] void record(std::uint64_t digest, const Process& process, std::uint32_t fingerprint,
+    // `place` is the process's in the table, which calls `keep_name` before another gets it.
+    [[gnu::always_inline]] void record(std::uint64_t digest, std::uint32_t place, std::uint32_t fingerprint,
                                        LogIndex index) {
         // One-to-one in the old total, so a difference can only be undone by another one.
         total_ = (std::rotl(total_, rotation) ^ digest) * factor;
@@ -40,11 +41,13 @@ public:
             forget(longest_trail);
         ++count_;
         latest_index_ = index;
-        new (trail_.reserve(sizeof(Event))) Event{total_, &process, fingerprint, static_cast<std::uint32_t>(index)};
+        new (trail_.reserve(sizeof(Event))) Event{total_, place, fingerprint, static_cast<std::uint32_t>(index)};
         trail_.grow(sizeof(Event));
     }
-    // For a process that has ended, whose record may go before its events have been checked.
-    void keep_name(const Process& process);
+    // A digest that belongs to no one process.
+    void record_for_shard(std::uint64_t digest, LogIndex index) { record(digest, no_place, 0, index); }
+    // For a process that leaves its place, perhaps before its events have been checked.
+    void keep_name(std::size_t place, std::string_view name);
     // Leaves it as if it had just been loaded. The total still proves a difference in the events so far.
     void forget_events() { forget(trail_.size() / sizeof(Event)); }
 
@@ -59,7 +62,7 @@ public:
     void expect_new_primary() { has_new_primary_ = true; }
 
     // Compares with a logged note, as far as this copy remembers the events, and then forgets them.
-    std::optional<Finding> check(ByteView note);
+    std::optional<Finding> check(ByteView note, const ProcessTable& processes);
 
     // How many events there have been, and how many of them await no note any more.
     [[nodiscard]] std::uint64_t count() const { return count_; }
@@ -74,16 +77,17 @@ public:
 private:
     struct Event {
         std::uint64_t total = 0;  // With this event.
-        const Process* process = nullptr;
+        std::uint32_t place = 0;
         std::uint32_t fingerprint = 0;
         std::uint32_t index = 0;  // Its lowest bytes.
     };
     struct KeptName {
         std::uint64_t events_before = 0;
-        const Process* address = nullptr;
+        std::size_t place = 0;
         std::string name;
     };
 
+    static constexpr std::uint32_t no_place = UINT32_MAX;
     static constexpr int rotation = 23;
     static constexpr std::uint64_t factor = 0x9E3779B97F4A7C15U;
     // Bounds the trail when the host drops notes. The total still covers what is forgotten.
@@ -92,9 +96,9 @@ private:
     [[nodiscard]] Event event_at(std::uint64_t event) const;
     [[nodiscard]] wire::Fixed64 total_of(std::uint64_t events) const;
     [[nodiscard]] static std::uint64_t digest_between(wire::Fixed64 total_before, wire::Fixed64 total);
-    [[nodiscard]] Mismatch locate(std::uint64_t first, ByteView low_bytes, ByteView high_bytes,
-                                  bool starts_alike) const;
-    [[nodiscard]] Mismatch mismatch_at(std::uint64_t event, bool exact) const;
+    [[nodiscard]] Mismatch locate(std::uint64_t first, ByteView low_bytes, ByteView high_bytes, bool starts_alike,
+                                  const ProcessTable& processes) const;
+    [[nodiscard]] Mismatch mismatch_at(std::uint64_t event, bool exact, const ProcessTable& processes) const;
     void forget(std::size_t events);
 
     std::uint64_t total_ = 0;

@@ -47,9 +47,12 @@ LayerWriter::LayerWriter(ShardState& shard, Buffer tables, Changes contents, std
 void LayerWriter::save_process(std::size_t place) {
     if (!unsaved_.contains(place)) return;
     unsaved_.erase(place);
-    const Process* const awake = shard_.processes.awake_at(place);  // One at rest was loaded on trial then.
-    if (awake != nullptr && is_loadable_ && tries_loading_ && may_prove_unloadable(*awake)) {
-        add([&](Buffer& out) { save_record(*awake, modules_, out, &is_loadable_); });
+    // One at rest was loaded on trial then.
+    if (is_loadable_ && tries_loading_ && !shard_.processes.rests(place)) {
+        shard_.processes.peek(place, [&](const Process& awake) {
+            bool* const is_loadable = may_prove_unloadable(awake) ? &is_loadable_ : nullptr;
+            add([&](Buffer& out) { save_record(awake, modules_, out, is_loadable); });
+        });
     } else {
         add([&](Buffer& out) { save_record(shard_.processes, place, modules_, out); });
     }

@@ -21,7 +21,9 @@ void RecentChanges::begin_step() {
     // With more places than the shard has, the history's long stretches do about as well.
     while (steps_.size() > most_steps || places_.size() > places_always_kept + shard_.processes.size()) {
         steps_.pop_front();
-        for (; places_forgotten_ < steps_.front().places_before; ++places_forgotten_) places_.pop_front();
+        const std::uint64_t first = steps_.front().places_before;
+        places_.erase(places_.begin(), places_.begin() + static_cast<std::ptrdiff_t>(first - places_forgotten_));
+        places_forgotten_ = first;
     }
 }
 

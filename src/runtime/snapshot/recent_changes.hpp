@@ -2,6 +2,8 @@
 // answer has little more than has changed.
 #pragma once
 
+#include <deque>
+
 #include "runtime/snapshot/change_history.hpp"
 #include "runtime/state/shard_state.hpp"
 
@@ -33,7 +35,7 @@ private:
 
     ShardState& shard_;
     WallTime step_ends_;
-    Fifo<std::uint32_t> places_;
+    std::deque<std::uint32_t> places_;  // A Fifo would keep twice the room that the largest storm needed.
     std::uint64_t places_forgotten_ = 0;
     Fifo<Step> steps_;  // Never empty.
 };

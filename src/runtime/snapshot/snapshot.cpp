@@ -164,7 +164,12 @@ void load_process(ShardState& shard, wire::Reader& in, std::span<const ModuleHas
     const std::size_t place = process.place;
     if (in.ok() && shard.residency.rest_if_idle(place, workspace.records)) return;
     process.instance.load_borrowed_bytes();
-    if (in.ok() && process.instance.may_hold_spare_memory()) shard.residency.rest_if_idle(place, workspace.records);
+    if (!in.ok()) return;
+    if (process.instance.may_hold_spare_memory()) {
+        shard.residency.rest_if_idle(place, workspace.records);
+    } else {
+        shard.residency.fold_if_settled(place);
+    }
 }
 
 void save_record(const Process& process, std::span<const ModuleHash> modules, Buffer& out, bool* is_loadable) {

@@ -28,10 +28,14 @@ void Snapshotter::before_process_changes(std::size_t place) {
     if (writer_) writer_->save_process(place);
     if (unsaved_.processes.contains(place)) return;
     constexpr std::uint64_t beside_the_state = 48;
-    const Process* const process = shard_.processes.awake_at(place);
-    unsaved_process_bytes_ +=
-        process == nullptr ? shard_.processes.record_size_at(place) : beside_the_state + process->audited_size;
-    if (process != nullptr && process->ties) unsaved_process_bytes_ += process->ties->mail_bytes;
+    if (shard_.processes.rests(place)) {
+        unsaved_process_bytes_ += shard_.processes.record_size_at(place);
+        return;
+    }
+    shard_.processes.peek(place, [&](const Process& process) {
+        unsaved_process_bytes_ +=
+            beside_the_state + process.audited_size + (process.ties ? process.ties->mail_bytes : 0);
+    });
 }
 
 void Snapshotter::before_key_changes(KeyNumber key) {

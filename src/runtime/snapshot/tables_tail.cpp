@@ -21,7 +21,8 @@ auto tail_groups(auto& shard, std::vector<ConsumerLife>& lives, std::vector<std:
                                shard.unfit_deploy, shard.latest_trace),
                       std::tie(shard.seen_in_restore),
                       std::tie(shard.displaced_inputs, shard.is_settling, feeding),
-                      std::tie(shard.branches, shard.committed, shard.moved_beyond)};
+                      std::tie(shard.branches, shard.committed, shard.moved_beyond),
+                      std::tie(shard.levelling)};
 }
 
 void for_each_element(const auto& tuple, const auto& visit) {

@@ -65,7 +65,7 @@ WallTime load_estate(Turn& turn, ByteView estate) {
 
 void cancel_debts(Turn& turn, std::size_t place) {
     ProcessTable& processes = turn.shard.processes;
-    const Process* const process = processes.awake_at(place);
+    const Process* const process = processes.record_at(place);
     if (process == nullptr || !process->ties) return;
     owe_only_unsent(turn, processes.at(place));
     processes.tidy(processes.at(place));
@@ -95,7 +95,6 @@ void forget_process(ShardState& shard, const std::string& name) {
     }
     Process* const process = shard.processes.find(name);
     if (process == nullptr) return;
-    shard.digests.keep_name(*process);
     shard.timers.remove(*process);
     forget_deadlines(shard, *process);
     forget_earlier_run(shard, name);

@@ -46,7 +46,7 @@ std::shared_ptr<Half> set_aside_half(Turn& turn, ShardId child) {
     half->estate = end_estate(begin_estate(parent));
     swap_objects(parent, *half);
 
-    parent.digests.forget_events();  // They point to the names of processes, which the child may end.
+    parent.digests.forget_events();  // They know processes by their places.
     half->counts.resize(parent.tallies.size());
     parent.processes.divide(range, half->processes, [&](std::optional<std::uint16_t> tally, const Process* awake) {
         if (tally) ++half->counts[*tally];

@@ -13,7 +13,7 @@ constexpr Duration interval_for_each_process = 20us;  // So that reviews take un
 
 std::uint64_t bytes_at(const ProcessTable& processes, std::size_t place) {
     constexpr std::uint64_t beside_the_state = 128;
-    if (processes.is_unsettled(place)) return beside_the_state + processes.awake_at(place)->audited_size;
+    if (processes.is_unsettled(place)) return beside_the_state + processes.record_at(place)->audited_size;
     if (processes.rests(place)) return std::max<std::uint64_t>(processes.record_size_at(place), beside_the_state);
     constexpr std::uint64_t rest_of_a_record = 96;  // So that it weighs about what it would at rest.
     return std::max(rest_of_a_record + processes.settled_bytes_at(place), beside_the_state);
@@ -107,7 +107,8 @@ std::optional<Point> cut_for_keys(const KeyPages& keys, Range range, std::uint64
 // Nothing is gained if one group has most of the work.
 std::optional<Point> cut_for_work(const ShardState& shard) {
     const Weights events(shard.processes, [&](const ProcessTable& processes, std::size_t place) -> std::uint64_t {
-        return processes.rests(place) ? 0 : processes.awake_at(place)->rate.per_second(shard.now);
+        const Process* const process = processes.record_at(place);
+        return process == nullptr ? 0 : process->rate.per_second(shard.now);
     });
     const auto [point, above] = events.cut_off(events.total / 4 + 1);
     return above != 0 && above <= events.total * 3 / 4 ? std::optional(point) : std::nullopt;

@@ -77,6 +77,7 @@ public:
         return probe(hash, [](std::size_t /*place*/) { return true; });
     }
     void prefetch_start(std::size_t place) const { prefetch_lines<1>(&starts_[place]); }
+    void prefetch_name(std::size_t place) const { prefetch_bytes(&text_[starts_[place]], 16); }
 
     // It must be new, and gets the next place.
     void add(std::string_view name);

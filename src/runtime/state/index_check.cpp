@@ -14,13 +14,12 @@ void check_indexes(const ShardState& shard) {
     std::vector<std::uint64_t> running(shard.tallies.size());
     std::size_t parked = 0;
     for (std::size_t place = 0; place < processes.size(); ++place) {
-        const Process* const process = processes.awake_at(place);
-        if (processes.type_at(place) != nullptr)
-            ++running.at(process != nullptr ? process->tally : processes.habit_at(place).tally);
-        if (process != nullptr ? process->is_parked() : processes.habit_at(place).is_parked) {
+        if (processes.type_at(place) != nullptr) ++running.at(processes.tally_at(place));
+        if (processes.is_parked_at(place)) {
             TANDEM_CHECK(shard.parked.contains(processes.name_at(place)));
             ++parked;
         }
+        const Process* const process = processes.record_at(place);
         if (process != nullptr && !process->pressed && !process->is_behind())
             TANDEM_CHECK(TimerQueue::comes_up_in_time(*process));
     }

@@ -32,13 +32,21 @@ Instance& Instance::operator=(Instance&& other) noexcept {
     return *this;
 }
 
+void* Instance::allocate(const ProcessType& type) {
+    const std::size_t room = room_ahead_in(type);
+    return static_cast<char*>(::operator new (room + type.code.size, std::align_val_t{type.code.alignment})) + room;
+}
+
+void Instance::deallocate(void* object, const ProcessType& type) {
+    ::operator delete (static_cast<char*>(object) - room_ahead_in(type), std::align_val_t{type.code.alignment});
+}
+
 schema::Problem Instance::start(const ProcessType& type) {
     type.program->load_code();
-    const std::align_val_t alignment{type.code.alignment};
-    void* const object = ::operator new(type.code.size, alignment);
+    void* const object = allocate(type);
     schema::Problem problem = attempt([&](abi::Output* error) { return type.code.construct(object, error); });
     if (problem) {
-        ::operator delete(object, alignment);
+        deallocate(object, type);
     } else {
         ++type.objects;
         data_ = object;
@@ -132,7 +140,7 @@ void Instance::save(std::string_view process, Buffer& out) const {
 
 void Instance::abandon() {
     --type_->objects;
-    ::operator delete (std::exchange(data_, nullptr), std::align_val_t{std::exchange(type_, nullptr)->code.alignment});
+    deallocate(std::exchange(data_, nullptr), *std::exchange(type_, nullptr));
 }
 
 void Instance::reset() {
@@ -144,7 +152,7 @@ void Instance::reset() {
             const RunningChore chore(chores.activity, type_->destroying(), size_);
             type_->code.destroy(data_);
         }
-        ::operator delete (data_, std::align_val_t{type_->code.alignment});
+        deallocate(data_, *type_);
         --type_->objects;
     }
     data_ = nullptr;

@@ -13,6 +13,9 @@ public:
         ByteView state;
     };
 
+    // A small object has this much room ahead of it in its block, into which its process's record can be folded.
+    static constexpr std::size_t fold_bytes = 56;
+
     Instance() = default;
     Instance(Instance&& other) noexcept { *this = std::move(other); }
     Instance& operator=(Instance&& other) noexcept;
@@ -68,8 +71,17 @@ public:
     }
 
 private:
+    friend class Folds;
+
     enum class Form : std::uint8_t { object, kept_bytes, borrowed_bytes };
 
+    [[nodiscard]] static std::size_t room_ahead_in(const ProcessType& type) {
+        constexpr std::size_t largest = 512;  // Folding saves a larger one too little.
+        const std::size_t alignment = type.code.alignment;
+        return type.code.size > largest ? 0 : (fold_bytes + alignment - 1) & ~(alignment - 1);
+    }
+    [[nodiscard]] static void* allocate(const ProcessType& type);
+    static void deallocate(void* object, const ProcessType& type);
     [[nodiscard]] ByteView bytes() const { return {static_cast<const char*>(data_), size_}; }
 
     void* data_ = nullptr;

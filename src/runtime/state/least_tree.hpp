@@ -24,6 +24,12 @@ public:
         prefetch_lines<3>(&levels_[0][place / fan * fan]);
         if (levels_.size() > 1) prefetch_lines<3>(&levels_[1][place / fan / fan * fan]);
     }
+    // The part of that which a lower number needs.
+    void prefetch_to_lower(std::size_t place) const {
+        if (place >= places()) return;
+        prefetch_lines<1>(&levels_[0][place]);
+        if (levels_.size() > 1) prefetch_lines<1>(&levels_[1][place / fan]);
+    }
     [[nodiscard]] std::size_t bytes() const { return sizeof(std::uint64_t) * (places() + places() / (fan - 1)); }
     void set(std::size_t place, std::uint64_t number);
     // For when the first number is set.

@@ -51,6 +51,8 @@ public:
     void load(wire::Reader& in) { in.read(counts_); }
 
 private:
+    friend class Folds;
+
     struct Counts {
         std::uint32_t second = 0;
         std::uint32_t latest = 0;
@@ -63,10 +65,11 @@ private:
     Counts counts_;
 };
 
+// A new field, here or in a part that lies in the record, needs a place in Folds.
 struct Process {
     static std::unique_ptr<Process> named(std::string_view name);
     static void* operator new(std::size_t bytes) = delete;
-    static void operator delete(void* block) { ::operator delete(block); }
+    static void operator delete(Process* process, std::destroying_delete_t /*tag*/);
     Process(const Process&) = delete;
     Process& operator=(const Process&) = delete;
     ~Process() = default;

@@ -3,11 +3,19 @@
 #include <numeric>
 
 #include "base/check.hpp"
+#include "runtime/snapshot/digests.hpp"
+#include "runtime/state/timer_queue.hpp"
 
 namespace tandem::runtime {
 
 ProcessTable::~ProcessTable() {
-    for (const Home home : homes_) home.rests() ? records_.release(home.packed().address) : delete home.process();
+    for (const Home home : homes_) {
+        if (home.is_folded()) {
+            folds().unfold(home.fold(), *Process::named({}));
+        } else {
+            home.rests() ? records_.release(home.packed().address) : delete home.process();
+        }
+    }
 }
 
 void ProcessTable::begin_round() {
@@ -39,7 +47,7 @@ void ProcessTable::watch_for_cut(ChangeWatcher* watcher) {
 
 std::size_t ProcessTable::place_of(std::string_view name) const {
     return names_.probe(hash64(name), [&](std::size_t place) {
-        return same_bytes(rests(place) ? name_at(place) : homes_[place].process()->name(), name);
+        return same_bytes(homes_[place].has_record() ? homes_[place].process()->name() : name_at(place), name);
     });
 }
 
@@ -84,9 +92,46 @@ void ProcessTable::forget_idle_index() {
 }
 
 const ProcessType* ProcessTable::type_at(std::size_t place) const {
-    if (rests(place)) return habit_at(place).type;
-    const Instance& instance = homes_[place].process()->instance;
-    return instance ? &instance.type() : nullptr;
+    return rests(place) ? habit_at(place).type : state_at(place).type;
+}
+
+std::uint16_t ProcessTable::tally_at(std::size_t place) const {
+    if (rests(place)) return habit_at(place).tally;
+    return is_folded(place) ? folds().tally_of(homes_[place].fold()) : homes_[place].process()->tally;
+}
+
+std::unique_ptr<Process> ProcessTable::blank_record_for(std::size_t place) const {
+    std::unique_ptr<Process> process = Process::named(name_at(place));
+    process->place = static_cast<std::uint32_t>(place);
+    return process;
+}
+
+void ProcessTable::fold(std::size_t place, Folds::PatternNumber likely) {
+    Home& home = homes_[place];
+    TANDEM_CHECK(home.has_record() && is_settled(place));
+    if (home.awake_bytes() > Home::most_folded_bytes) return;
+    const std::optional<Folds::Fold> fold = folds().fold(*home.process(), likely);
+    if (!fold) return;
+    delete home.process();
+    home = {*fold, home.awake_bytes()};
+    ++folded_count_;
+}
+
+Process& ProcessTable::unfold(std::size_t place) {
+    Home& home = homes_[place];
+    Process& process = *blank_record_for(place).release();
+    folds().unfold(home.fold(), process);
+    process.timers.queued_rank = TimerQueue::earliest_rank_of(process.timers);  // That spares a miss of the cache.
+    unfolded_.push_back({{process.place, process.rate}, home.fold()});
+    home = {&process, home.awake_bytes()};
+    --folded_count_;
+    return process;
+}
+
+bool ProcessTable::unfold_if_named(std::size_t place, std::string_view name) {
+    if (place >= size() || !is_folded(place) || !same_bytes(names_.name_at(place), name)) return false;
+    unfold(place);
+    return true;
 }
 
 Process& ProcessTable::house_awake(std::unique_ptr<Process> process) {
@@ -117,8 +162,9 @@ void ProcessTable::reserve(std::size_t count) {
 }
 
 Process* ProcessTable::take_next_from(ProcessTable& other) {
-    TANDEM_CHECK(other.awake_at(size()) != nullptr);
-    if (place_of(other.name_at(size())) != Directory::nowhere) return nullptr;
+    TANDEM_CHECK(size() < other.size() && !other.rests(size()));
+    if (place_of(other.at_to_read(size()).name()) != Directory::nowhere) return nullptr;
+    other.unfolded_.clear();
     std::unique_ptr<Process> process(std::exchange(other.homes_[size()], {nullptr, 0}).process());
     process->timers.queued_rank = LeastTree::none;
     return &add(std::move(process));
@@ -144,8 +190,7 @@ Process& ProcessTable::add(std::unique_ptr<Process> fresh) {
 }
 
 std::unique_ptr<Process> ProcessTable::unpack(std::size_t place, Buffer& body) const {
-    std::unique_ptr<Process> process = Process::named(name_at(place));
-    process->place = static_cast<std::uint32_t>(place);
+    std::unique_ptr<Process> process = blank_record_for(place);
     records_.unpack(homes_[place].packed(), *process, body);
     return process;
 }
@@ -173,15 +218,22 @@ Process& ProcessTable::wake(std::size_t place) {
 }
 
 void ProcessTable::write_record(std::size_t place, std::uint32_t module, Buffer& out) const {
-    const Process* const process = awake_at(place);
-    wire::put(out, process != nullptr ? process->name() : name_at(place));
-    if (process == nullptr) return records_.write_body(homes_[place].packed(), module, out);
-    write_body(*process, module, out);
+    if (rests(place)) {
+        wire::put(out, name_at(place));
+        return records_.write_body(homes_[place].packed(), module, out);
+    }
+    peek(place, [&](const Process& process) {
+        wire::put(out, process.name());
+        write_body(process, module, out);
+    });
 }
 
-void ProcessTable::prefetch_resting(std::size_t place) const {
-    records_.store()->prefetch(homes_[place].packed().address);
+// Of one that rests, or is folded.
+void ProcessTable::prefetch_parts(std::size_t place) const {
+    const Home& home = homes_[place];
     names_.prefetch_start(place);
+    if (home.is_folded()) return prefetch_lines<1 + state_lines>(&home.fold().fields());
+    records_.store()->prefetch(home.packed().address);
     timer_ranks_.prefetch(place);
 }
 
@@ -198,6 +250,7 @@ void ProcessTable::prefetch_all(std::span<const std::uint64_t> hashes) const {
         for (const std::uint64_t hash : batch) prefetch_slot(hash);
         std::ranges::transform(batch, places.begin(), [this](std::uint64_t hash) { return guess_place(hash); });
         for (const std::size_t place : std::span(places).first(batch.size())) prefetch_to_change(place);
+        for (const std::size_t place : std::span(places).first(batch.size())) timer_ranks_.prefetch_to_lower(place);
         for (const std::size_t place : std::span(places).first(batch.size())) prefetch(place);
         for (const std::size_t place : std::span(places).first(batch.size())) prefetch_state(place);
     }
@@ -243,11 +296,12 @@ void ProcessTable::divide(Range range, ProcessTable& other, const OnMoved& on_mo
     in_order_.reset();
     receivers_ = std::vector<std::uint32_t>();
     unsettled_ = {};
-    awake_count_ = unsettled_count_ = awake_bytes_ = 0;
+    awake_count_ = folded_count_ = unsettled_count_ = awake_bytes_ = 0;
     woken_.clear();
+    unfolded_.clear();
     stirred_.clear();
     for (std::size_t place = 0; place < homes.size(); ++place) {
-        if (place + look_ahead < homes.size() && !homes[place + look_ahead].rests())
+        if (place + look_ahead < homes.size() && homes[place + look_ahead].has_record())
             prefetch_lines<record_lines>(homes[place + look_ahead].process());
         Home home = homes[place];
         home.noted_in = 0;
@@ -266,11 +320,16 @@ void ProcessTable::divide(Range range, ProcessTable& other, const OnMoved& on_mo
             if (moves) on_moved(habit.type != nullptr ? std::optional(habit.tally) : std::nullopt, nullptr);
             continue;
         }
+        ++table.awake_count_;
+        table.awake_bytes_ += home.awake_bytes();
+        if (home.is_folded()) {
+            ++table.folded_count_;
+            if (moves) on_moved(folds().tally_of(home.fold()), nullptr);
+            continue;
+        }
         Process& process = *home.process();
         process.place = new_place;
-        ++table.awake_count_;
         if (unsettled.contains(place)) table.unsettle(new_place);
-        table.awake_bytes_ += home.awake_bytes();
         if (moves) on_moved(process.instance ? std::optional(process.tally) : std::nullopt, &process);
     }
     names_.index_all();
@@ -285,7 +344,9 @@ void ProcessTable::swap_records(ProcessTable& other) {
     std::swap(unsettled_, other.unsettled_);
     std::swap(unsettled_count_, other.unsettled_count_);
     std::swap(awake_count_, other.awake_count_);
+    std::swap(folded_count_, other.folded_count_);
     woken_.swap(other.woken_);
+    unfolded_.swap(other.unfolded_);
     stirred_.swap(other.stirred_);
     std::swap(timer_ranks_, other.timer_ranks_);
     std::swap(names_, other.names_);
@@ -300,7 +361,12 @@ void ProcessTable::tidy_rare(Process& process) {
     if (process.instance || process.ties || process.output || !process.producers.empty()) return;
     const std::size_t place = process.place;
     const std::size_t last = size() - 1;
+    if (is_folded(last)) unfold(last);
     note_change(last);
+    if (digests_ != nullptr) {
+        digests_->keep_name(place, process.name());
+        if (place != last) digests_->keep_name(last, name_at(last));
+    }
     names_.remove(place, name_at(last));
     free_awake(place);
     timer_ranks_.set(place, timer_ranks_.at(last));
@@ -317,24 +383,33 @@ void ProcessTable::tidy_rare(Process& process) {
 
 void ProcessTable::check_indexes() const {
     std::size_t awake = 0;
+    std::size_t folded = 0;
     std::size_t unsettled = 0;
     std::uint64_t bytes = 0;
     for (std::size_t place = 0; place < size(); ++place) {
         TANDEM_CHECK(is_buried(place) || place_of(name_at(place)) == place);
         const bool is_noted = homes_[place].noted_in == round_;
         TANDEM_CHECK(changes_.contains(place) || !is_noted);
-        const Process* const process = awake_at(place);
-        TANDEM_CHECK(is_buried(place) == (process == nullptr && habit_at(place).is_buried));
-        if (process == nullptr) continue;
+        TANDEM_CHECK(is_buried(place) == (rests(place) && habit_at(place).is_buried));
+        if (rests(place)) continue;
         ++awake;
         unsettled += is_unsettled(place) ? 1 : 0;
         bytes += homes_[place].awake_bytes();
+        if (is_folded(place)) {
+            ++folded;
+            TANDEM_CHECK(is_settled(place) && !is_noted);
+            peek(place, [&](const Process& process) {
+                TANDEM_CHECK(TimerQueue::earliest_rank_of(process.timers) == timer_ranks_.at(place));
+            });
+            continue;
+        }
+        const Process* const process = record_at(place);
         TANDEM_CHECK(process->place == place && process->name() == name_at(place));
         TANDEM_CHECK(process->timers.queued_rank == timer_ranks_.at(place));
         TANDEM_CHECK(is_unsettled(place) || (process->is_plain() && !is_noted));
     }
     TANDEM_CHECK(names_.size() == size() && awake == awake_count_ && bytes == awake_bytes_);
-    TANDEM_CHECK(unsettled == unsettled_count_ && !unsettled_.first_from(size()));
+    TANDEM_CHECK(folded == folded_count_ && unsettled == unsettled_count_ && !unsettled_.first_from(size()));
 }
 
 }  // namespace tandem::runtime

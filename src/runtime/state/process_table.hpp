@@ -1,17 +1,19 @@
 // A shard's processes, by name and by place. Each is *awake*, as objects, or *at rest*, as a record in memory or on
 // disk. One that is awake may be *settled*: it is plain and not busy, so periodic walks need not read it.
+// The record of a settled one may be *folded* (folds.hpp), until it is next asked for.
 // One that has ended is *buried* when it rests: even its name goes to the disk (journal/ended-processes.md). None of
 // this ever shows in what executing a log yields, and residency.hpp decides it.
 #pragma once
 
 #include <bit>
+#include <deque>
 #include <functional>
 #include <vector>
 
-#include "base/fifo.hpp"
 #include "base/layout.hpp"
 #include "runtime/state/change_watcher.hpp"
 #include "runtime/state/directory.hpp"
+#include "runtime/state/folds.hpp"
 #include "runtime/state/least_tree.hpp"
 #include "runtime/state/names_in_order.hpp"
 #include "runtime/state/place_set.hpp"
@@ -20,22 +22,28 @@
 
 namespace tandem::runtime {
 
+class Digests;
+
 // Whatever it hands out to be changed counts as changed. Snapshots rely on that, so a process that is reached through a
 // pointer kept from an earlier entry must be looked up again before it is changed.
 // Whatever reads a process at rest may wait for the disk, and throws std::runtime_error if that fails.
 class ProcessTable {
 public:
-    ProcessTable() = default;
+    explicit ProcessTable(Digests* digests = nullptr) : digests_(digests) {}
     ProcessTable(const ProcessTable&) = delete;
     ProcessTable& operator=(const ProcessTable&) = delete;
     ~ProcessTable();
 
-    // These wake a process that rests. The first two are for a caller that changes nothing which a snapshot saves.
+    // These wake a process that rests, and unfold one that is folded. The first two are for a caller that changes
+    // nothing which a snapshot saves.
     [[nodiscard]] Process* find_to_read(std::string_view name) {
         const std::size_t place = place_of(name);
         return place == Directory::nowhere ? nullptr : &at_to_read(place);
     }
-    Process& at_to_read(std::size_t place) { return rests(place) ? wake(place) : *homes_[place].process(); }
+    Process& at_to_read(std::size_t place) {
+        if (homes_[place].has_record()) return *homes_[place].process();
+        return rests(place) ? wake(place) : unfold(place);
+    }
     [[nodiscard]] Process* find(std::string_view name) {
         Process* const process = find_to_read(name);
         if (process != nullptr) note_change(process->place);
@@ -43,7 +51,7 @@ public:
     }
     // With a guess at its place, which usually spares the search. The first is null if the guess is wrong, or it rests.
     [[nodiscard, gnu::always_inline]] Process* find_at(std::size_t likely_place, std::string_view name) {
-        if (awake_at(likely_place, name) == nullptr) return nullptr;
+        if (record_at(likely_place, name) == nullptr && !unfold_if_named(likely_place, name)) return nullptr;
         note_change(likely_place);
         return homes_[likely_place].process();
     }
@@ -87,34 +95,42 @@ public:
     [[nodiscard]] std::optional<std::size_t> place_with_hash(std::uint64_t hash) const;
     [[nodiscard]] bool rests(std::size_t place) const { return homes_[place].rests(); }
     [[nodiscard]] bool is_settled(std::size_t place) const { return !unsettled_.contains(place) && !rests(place); }
+    [[nodiscard]] bool is_folded(std::size_t place) const { return homes_[place].is_folded(); }
     // The rest are settled, or at rest.
     [[nodiscard]] bool is_unsettled(std::size_t place) const { return unsettled_.contains(place); }
     [[nodiscard]] std::optional<std::size_t> first_unsettled_from(std::size_t place) const {
         return unsettled_.first_from(place);
     }
     [[nodiscard]] std::size_t unsettled_count() const { return unsettled_count_; }
-    // Null if it rests, or the place is beyond the last.
-    [[nodiscard, gnu::always_inline]] const Process* awake_at(std::size_t place) const {
-        return place >= size() || rests(place) ? nullptr : homes_[place].process();
+    // Null if it rests or is folded, or the place is beyond the last.
+    [[nodiscard, gnu::always_inline]] const Process* record_at(std::size_t place) const {
+        return place >= size() || !homes_[place].has_record() ? nullptr : homes_[place].process();
     }
     // And null if the process there has another name.
-    [[nodiscard, gnu::always_inline]] const Process* awake_at(std::size_t place, std::string_view name) const {
-        const Process* const process = awake_at(place);
+    [[nodiscard, gnu::always_inline]] const Process* record_at(std::size_t place, std::string_view name) const {
+        const Process* const process = record_at(place);
         return process != nullptr && same_bytes(process->name(), name) ? process : nullptr;
     }
     // Such a process never rests.
     [[nodiscard]] bool awaits_deploy(std::string_view name) const {
-        const Process* const process = awake_at(place_of(name));
+        const Process* const process = record_at(place_of(name));
         return process != nullptr && process->awaits_deploy();
     }
     // Null unless it has a state.
     [[nodiscard]] const ProcessType* type_at(std::size_t place) const;
+    [[nodiscard]] bool is_parked_at(std::size_t place) const {
+        return rests(place) ? habit_at(place).is_parked : is_unsettled(place) && record_at(place)->is_parked();
+    }
+    // For one that has a state.
+    [[nodiscard]] std::uint16_t tally_at(std::size_t place) const;
     // False only if `is_wanted(producer)` is known to hold for none of its producers.
     [[nodiscard]] bool may_have_producer(std::size_t place, const auto& is_wanted) const {
-        if (const Process* const process = awake_at(place)) {
+        if (!rests(place)) {
             bool has_it = false;
-            process->producers.for_each(
-                [&](ProducerId producer, std::size_t /*bytes*/) { has_it = has_it || is_wanted(producer); });
+            peek(place, [&](const Process& process) {
+                process.producers.for_each(
+                    [&](ProducerId producer, std::size_t /*bytes*/) { has_it = has_it || is_wanted(producer); });
+            });
             return has_it;
         }
         const Habit& habit = habit_at(place);
@@ -132,11 +148,16 @@ public:
         return records_.store()->size_of(homes_[place].packed().address);
     }
 
-    // Calls `look(process)` without waking it. The record lasts only for that call, and its state can be saved but not
-    // run.
+    // Calls `look(process)` without waking or unfolding it. The record lasts only for that call, and its state can be
+    // saved but not run. It may lack its rank.
     template <class Look>
     void peek(std::size_t place, Look&& look) const {
-        if (!rests(place)) return static_cast<void>(look(std::as_const(*homes_[place].process())));
+        if (homes_[place].has_record()) return static_cast<void>(look(std::as_const(*homes_[place].process())));
+        if (is_folded(place)) {
+            const std::unique_ptr<Process> process = blank_record_for(place);
+            const Folds::Loan loan(folds(), homes_[place].fold(), *process);
+            return static_cast<void>(look(std::as_const(*process)));
+        }
         Buffer body;
         look(std::as_const(*unpack(place, body)));
     }
@@ -176,7 +197,7 @@ public:
     // For one that is awake, this fetches its record into the processor's cache. The place may be beyond the last.
     [[gnu::always_inline]] void prefetch(std::size_t place) const {
         if (place >= size()) return;
-        rests(place) ? prefetch_resting(place) : prefetch_lines<record_lines>(homes_[place].process());
+        homes_[place].has_record() ? prefetch_lines<record_lines>(homes_[place].process()) : prefetch_parts(place);
     }
     void prefetch(std::string_view name) const;
     // By the hash64 of their names, which may be those of processes that are awake, or of none.
@@ -185,7 +206,22 @@ public:
     // whenever the type changes.
     static constexpr std::size_t state_lines = 3;
     [[gnu::always_inline]] void prefetch_state(std::size_t place) const {
-        if (const Process* const process = awake_at(place)) prefetch_lines<state_lines>(process->instance.object());
+        if (const Process* const process = record_at(place)) {
+            prefetch_lines<state_lines>(process->instance.object());
+        } else if (place < size() && is_folded(place)) {
+            prefetch_to_unfold(place);  // Its state has come with its fold.
+        }
+    }
+    // For fetching ahead. The object is null if there is none, or the place is beyond the last.
+    struct State {
+        const void* object = nullptr;
+        const ProcessType* type = nullptr;
+    };
+    [[nodiscard, gnu::always_inline]] State state_at(std::size_t place) const {
+        if (place >= size() || rests(place)) return {};
+        if (is_folded(place)) return {homes_[place].fold().object, &folds().type_of(homes_[place].fold())};
+        const Instance& instance = homes_[place].process()->instance;
+        return {instance.object(), instance ? &instance.type() : nullptr};
     }
     // Or it takes them in the order in which they lie, if any order will do.
     void sort_as_stored(std::vector<std::uint32_t>& places) const;
@@ -232,14 +268,14 @@ public:
     // The places whose process has changed, come or gone since the last call.
     PlaceSet take_changes();
     // Appends each place at its first change in a round, and perhaps at later ones.
-    void list_changes_in(Fifo<std::uint32_t>* places) { listed_changes_ = places; }
+    void list_changes_in(std::deque<std::uint32_t>* places) { listed_changes_ = places; }
     void begin_round();
     // From now on this one too hears of the next change at each place, and perhaps of later ones.
     void watch_for_cut(ChangeWatcher* watcher);
 
     // Call once it has been saved, since only that shows how large a state has grown.
     void note_saved(std::size_t place) {
-        if (is_settled(place) && has_outgrown_its_count(place)) unsettle(place);
+        if (is_settled(place) && has_outgrown_its_count(place)) unsettle(at_to_read(place).place);
     }
     // For so many processes in all, which are about to be added.
     void reserve(std::size_t count);
@@ -251,11 +287,11 @@ public:
     // For a split. Neither of these tells a snapshot's watcher, so no snapshot that has begun can be finished or
     // extended. The first moves the processes in that range to an empty table, where they keep their order, their
     // timers and their addresses. It calls `on_moved` with each one's tally, if it is running, and with its record, if
-    // it is awake.
+    // it is awake and not folded.
     using OnMoved = std::function<void(std::optional<std::uint16_t> tally, const Process* awake)>;
     void divide(Range range, ProcessTable& other, const OnMoved& on_moved);
     void swap_records(ProcessTable& other);
-    [[nodiscard]] bool holds(const Process& process) const { return awake_at(process.place) == &process; }
+    [[nodiscard]] bool holds(const Process& process) const { return record_at(process.place) == &process; }
 
     // For tests. It stops the program unless all that is derived from the processes agrees with them.
     void check_indexes() const;
@@ -274,10 +310,22 @@ private:
             : note_(std::bit_cast<std::uint32_t>(Note{packed.habit, mark})),
               bits_(std::bit_cast<std::uint64_t>(packed.address)) {}
 
+        Home(Folds::Fold fold, std::uint32_t bytes)
+            : note_(fold.pattern),
+              bits_(folded_bit | std::uint64_t{bytes} << pointer_bits | std::bit_cast<std::uint64_t>(fold.object)) {}
+        static constexpr std::uint32_t most_folded_bytes = 4095;
+
+        [[nodiscard]] bool has_record() const { return bits_ < folded_bit; }
+        [[nodiscard]] bool is_folded() const { return bits_ / folded_bit == 1; }
+        [[nodiscard]] Folds::Fold fold() const {
+            return {std::bit_cast<void*>(bits_ % (std::uint64_t{1} << pointer_bits)), note_};
+        }
         [[nodiscard]] bool rests() const { return packed().address.is_set != 0; }
         [[nodiscard]] Process* process() const { return std::bit_cast<Process*>(bits_); }
         // The memory that it was last counted to take, beyond what every process does.
-        [[nodiscard]] std::uint32_t awake_bytes() const { return note_; }
+        [[nodiscard]] std::uint32_t awake_bytes() const {
+            return has_record() ? note_ : static_cast<std::uint32_t>((bits_ - folded_bit) >> pointer_bits);
+        }
         [[nodiscard]] RestingRecords::Packed packed() const {
             return {std::bit_cast<RecordStore::Address>(bits_), note().habit};
         }
@@ -288,6 +336,9 @@ private:
         std::uint32_t noted_in = 0;
 
     private:
+        static constexpr unsigned pointer_bits = 48;
+        static constexpr std::uint64_t folded_bit = std::uint64_t{1} << 62U;  // The one above says that it rests.
+
         struct Note {
             HabitNumber habit;
             SweepMark mark;
@@ -302,6 +353,9 @@ private:
     struct Woken {
         std::uint32_t place = 0;
         Rate rate;
+    };
+    struct Unfolded : Woken {
+        Folds::Fold fold;  // As it was. It only serves for guesses.
     };
 
     void note_change(std::size_t place) {
@@ -320,11 +374,17 @@ private:
             for (const std::size_t place : batch) {
                 if (place < size() && !is_on_disk(place)) prefetch(place);
             }
+            for (const std::size_t place : batch) {
+                if (place < size() && is_folded(place)) prefetch_to_unfold(place);
+            }
             for (const std::size_t place : batch) visit(place);
         }
     }
     [[nodiscard]] bool has_outgrown_its_count(std::size_t place) const {
-        return homes_[place].process()->instance.last_saved_size() > homes_[place].awake_bytes() + 64;
+        const Home& home = homes_[place];
+        const std::uint64_t saved =
+            home.has_record() ? home.process()->instance.last_saved_size() : Folds::last_saved_size_of(home.fold());
+        return saved > home.awake_bytes() + 64;
     }
     void unsettle(std::size_t place) { unsettled_count_ += unsettled_.insert(place) ? 1 : 0; }
     void forget_unsettled(std::size_t place) { unsettled_count_ -= unsettled_.erase(place) ? 1 : 0; }
@@ -332,7 +392,22 @@ private:
     [[nodiscard]] std::size_t place_of(std::string_view name) const;
     [[nodiscard]] bool has_ended_at(std::size_t place) const;
     void add_in_order(std::string_view name);
-    void prefetch_resting(std::size_t place) const;
+    void prefetch_parts(std::size_t place) const;
+    void prefetch_to_fold(const Unfolded& unfolded) const {
+        if (const Process* const process = record_at(unfolded.place)) prefetch_lines<record_lines>(process);
+        prefetch_bytes(static_cast<char*>(unfolded.fold.object) - Instance::fold_bytes, Instance::fold_bytes);
+    }
+    // Once the parts have arrived.
+    void prefetch_to_unfold(std::size_t place) const {
+        names_.prefetch_name(place);
+        Folds::prefetch_annex_of(homes_[place].fold());
+    }
+    [[nodiscard]] Folds& folds() const { return records_.store()->folds(); }
+    [[nodiscard]] std::unique_ptr<Process> blank_record_for(std::size_t place) const;
+    // For one that is settled, has been counted in the store and has its exact rank. It may stay as it is.
+    void fold(std::size_t place, Folds::PatternNumber likely);
+    Process& unfold(std::size_t place);
+    [[nodiscard]] bool unfold_if_named(std::size_t place, std::string_view name);
     Process& add(std::string_view name) { return add(Process::named(name)); }
     Process& add(std::unique_ptr<Process> fresh);
     Process& wake(std::size_t place);
@@ -349,16 +424,19 @@ private:
     PlaceSet unsettled_;  // Of those that are awake.
     std::size_t unsettled_count_ = 0;
     std::size_t awake_count_ = 0;
+    std::size_t folded_count_ = 0;        // Of those.
     std::vector<Woken> woken_;            // Since the Residency last looked.
+    std::vector<Unfolded> unfolded_;      // Likewise.
     std::vector<std::uint32_t> stirred_;  // Likewise: the places of those that were settled, and have changed.
     LeastTree timer_ranks_;               // The TimerQueue's. They lie here because they move with their processes.
     RestingRecords records_;
     std::uint64_t awake_bytes_ = 0;
     Buffer body_;
+    Digests* digests_;  // They know processes by their places.
     ChangeWatcher* watcher_ = nullptr;
     const PlaceSet* watchers_set_ = nullptr;
     ChangeWatcher* cut_watcher_ = nullptr;
-    Fifo<std::uint32_t>* listed_changes_ = nullptr;
+    std::deque<std::uint32_t>* listed_changes_ = nullptr;
     std::unique_ptr<NamesInOrder> in_order_;
     std::uint64_t narrow_searches_ = 0;  // Since `forget_idle_index`, or since the index was outgrown.
 };

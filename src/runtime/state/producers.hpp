@@ -143,6 +143,8 @@ public:
     void load(wire::Reader& in);
 
 private:
+    friend class Folds;
+
     enum Sort : std::uint8_t { plain, deferred, notice };
 
     struct Reply {

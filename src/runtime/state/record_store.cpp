@@ -7,6 +7,7 @@
 #include "base/hash.hpp"
 #include "base/prefetch.hpp"
 #include "base/rare.hpp"
+#include "runtime/state/folds.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -21,9 +22,11 @@ RecordChecksum checksum_of_record(ByteView record, std::uint32_t salt) {
 }  // namespace
 
 RecordStore::RecordStore(const ColdOptions& options)
-    : file_(options.file, options.run_bytes), budget_(options.memory_bytes) {
+    : folds_(std::make_unique<Folds>()), file_(options.file, options.run_bytes), budget_(options.memory_bytes) {
     TANDEM_CHECK(options.run_bytes <= std::size_t{1} << 18U);  // Address::offset
 }
+
+RecordStore::~RecordStore() = default;
 
 RecordStore::RunNumber RecordStore::open_run() {
     if (free_runs_.empty()) {

@@ -23,6 +23,8 @@ struct ColdOptions {
 
 namespace runtime {
 
+class Folds;
+
 class RecordStore {
 public:
     using RunNumber = std::uint32_t;  // Zero is none.
@@ -37,7 +39,7 @@ public:
     explicit RecordStore(const ColdOptions& options = {});
     RecordStore(const RecordStore&) = delete;
     RecordStore& operator=(const RecordStore&) = delete;
-    ~RecordStore() = default;
+    ~RecordStore();
 
     // `open` is the run that the caller is filling. Each has its own, so that its records lie together.
     // A run of *buried* records, which will seldom be read, goes to the file at once. It is no sign of short memory.
@@ -75,6 +77,9 @@ public:
     // Writes a few runs to the file, if the node is over its budget.
     void write_out();
 
+    // Of the processes that are awake.
+    [[nodiscard]] Folds& folds() { return *folds_; }
+
 private:
     struct Run {
         std::vector<char> bytes;                                 // Empty once it is in the file,
@@ -95,6 +100,7 @@ private:
     void read_from_file(const Run& run, std::size_t offset, std::span<char> into);
     [[nodiscard]] bool fetches_whole(RunNumber number);
 
+    std::unique_ptr<Folds> folds_;
     PagedFile file_;
     std::uint64_t budget_;
     ProcessMemory memory_;

@@ -46,7 +46,9 @@ std::size_t contents_of(const Process& process) {
 }
 
 // The record, a usual name, what a usual object takes beyond its saved size, and the allocator's words.
-constexpr std::size_t bytes_of_each_awake = sizeof(Process) + 128;
+constexpr std::size_t bytes_of_each_awake = sizeof(Process) + Instance::fold_bytes + 128;
+
+constexpr std::size_t saved_by_folding = sizeof(Process) + 24;
 
 // Beyond that.
 std::uint32_t memory_of(const Process& process) {
@@ -129,7 +131,6 @@ bool Residency::rest(Process& process, RecordStore& store) {
     const SweepMark mark(shard_.next_expiry_of(process), shard_.served());
     // One that is pressed or parked fires no timer, and `reconsider` puts it back.
     process.pressed || process.is_parked() ? shard_.timers.remove(process) : shard_.timers.enqueue_exactly(process);
-    shard_.digests.keep_name(process);
     table.free_awake(place);
     table.homes_[place] = {*packed, mark};
     if (is_buried) table.names_.send_away(place);
@@ -154,7 +155,7 @@ void Residency::settle(std::size_t place) {
 [[gnu::flatten]] void Residency::settle_stirred() {
     ProcessTable& table = shard_.processes;
     for (const std::uint32_t place : table.stirred_) {
-        const Process* const process = table.awake_at(place);
+        const Process* const process = table.record_at(place);
         if (process == nullptr || is_busy(*process, shard_.now)) continue;
         if (has_kept_its_form(*process) && !table.has_outgrown_its_count(place)) [[likely]] {
             settle(place);
@@ -170,12 +171,12 @@ void Residency::tend_stirred(RecordStore& store) {
     ProcessTable& table = shard_.processes;
     settle_stirred();
     table.visit_fetched(soon_stale_, [&](std::size_t place) {
-        Process* const process = table.awake_at(place) == nullptr ? nullptr : table.homes_[place].process();
+        Process* const process = table.record_at(place) == nullptr ? nullptr : table.homes_[place].process();
         if (process != nullptr && TimerQueue::is_soon_stale(*process, shard_.now))
             shard_.timers.enqueue_exactly(*process);
     });
     table.visit_fetched(changed_in_form_, [&](std::size_t place) {
-        if (const Process* const process = table.awake_at(place))
+        if (const Process* const process = table.record_at(place))
             choose_form(place, process->rate.per_second(shard_.now) <= 1, store);
     });
     for (std::vector<std::uint32_t>* const places : {&table.stirred_, &soon_stale_, &changed_in_form_}) {
@@ -193,24 +194,77 @@ bool Residency::choose_form(std::size_t place, bool is_quiet, RecordStore& store
     // A shard that grows will want the others to rest.
     if (!rests) keep_awake(process, is_quiet && !is_wanted && stays_awake(process));
     recount(store);
+    if (!rests) fold_if_settled(place);
     return rests;
+}
+
+void Residency::fold_if_settled(std::size_t place, Folds::PatternNumber likely) {
+    ProcessTable& table = shard_.processes;
+    const Process* const process = table.record_at(place);
+    if (process == nullptr || !table.is_settled(place)) return;
+    shard_.timers.enqueue_exactly(*table.homes_[place].process());
+    table.fold(place, likely);
+}
+
+// Those that were quiet before this entry will most likely be so again, and are still in the cache.
+void Residency::fold_again(RecordStore& store) {
+    ProcessTable& table = shard_.processes;
+    constexpr std::size_t lead = 8;
+    const std::span<const ProcessTable::Unfolded> all = table.unfolded_;
+    for (std::size_t nth = 0; nth < all.size(); ++nth) {
+        if (nth + 2 * lead < all.size()) table.prefetch_home_at(all[nth + 2 * lead].place);
+        if (nth + lead < all.size()) table.prefetch_to_fold(all[nth + lead]);
+        const ProcessTable::Unfolded& each = all[nth];
+        if (each.rate.quiet_for(shard_.now) >= quiet_while) fold_if_settled(each.place, each.fold.pattern);
+    }
+    table.unfolded_.clear();
+    if (table.unfolded_.capacity() > 16 * limits::kib) table.unfolded_.shrink_to_fit();
+    recount(store);
+}
+
+// It folds those that have fallen quiet, and lets folded ones rest once memory is short.
+void Residency::look_at_settled(RecordStore& store, WallTime now, Duration passed) {
+    constexpr std::size_t most = 2048;  // About two milliseconds of work.
+    ProcessTable& table = shard_.processes;
+    const bool is_short = is_short_of_memory(store);
+    if (table.folded_count_ == (is_short ? 0 : table.awake_count_ - table.unsettled_count_)) return;
+    const Duration lap = is_out_of_memory(store) ? 100ms : is_short ? 4s : 40s;
+    std::vector<std::uint32_t> places;
+    std::size_t left = std::min<std::size_t>(table.size(), 1 + table.size() * passed.count() / lap.count());
+    for (; left != 0 && places.size() < most; --left, ++next_settled_) {
+        if (next_settled_ >= table.size()) next_settled_ = 0;
+        if (table.is_settled(next_settled_) && table.is_folded(next_settled_) == is_short &&
+            table.settled_bytes_at(next_settled_) <= ProcessTable::Home::most_folded_bytes)
+            places.push_back(static_cast<std::uint32_t>(next_settled_));
+    }
+    table.visit_fetched(places, [&](std::size_t place) {
+        const std::chrono::seconds quiet_for = table.at_to_read(place).rate.quiet_for(now);
+        if (is_short) {
+            table.unfolded_.pop_back();
+            table.unsettle(place);
+            choose_form(place, quiet_for >= quiet_while, store);
+        } else if (quiet_for >= quiet_while_after_work) {
+            fold_if_settled(place);
+        }
+    });
 }
 
 void Residency::recount(RecordStore& store) {
     ProcessTable& table = shard_.processes;
     const std::size_t homes =
         table.homes_.capacity() * sizeof(ProcessTable::Home) + table.receivers_.capacity() * sizeof(std::uint32_t);
-    table.records_.recount(store, table.awake_bytes_ + bytes_of_each_awake * table.awake_count_,
-                           table.names_.bytes() + homes + table.timer_ranks_.bytes());
+    table.records_.recount(
+        store, table.awake_bytes_ + bytes_of_each_awake * table.awake_count_ - saved_by_folding * table.folded_count_,
+        table.names_.bytes() + homes + table.timer_ranks_.bytes());
 }
 
 bool Residency::rest_if_idle(std::size_t place, RecordStore& store) {
     ProcessTable& table = shard_.processes;
     if (!table.woken_.empty() && table.woken_.back().place == place) table.woken_.pop_back();
     if (place >= table.size()) return false;
-    const Process* const process = table.awake_at(place);
-    return process == nullptr ||
-           choose_form(place, process->events <= 1 || process->rate.quiet_for(shard_.now) >= quiet_while, store);
+    const Process* const process = table.record_at(place);
+    if (process == nullptr) return table.rests(place);
+    return choose_form(place, process->events <= 1 || process->rate.quiet_for(shard_.now) >= quiet_while, store);
 }
 
 void Residency::tend(RecordStore& store) {
@@ -218,12 +272,13 @@ void Residency::tend(RecordStore& store) {
     ProcessTable& table = shard_.processes;
     const bool is_time_to_look = shard_.now - tended_at_ >= between_looks;
     if (!table.stirred_.empty() || !changed_in_form_.empty() || !soon_stale_.empty()) tend_stirred(store);
+    if (!table.unfolded_.empty()) fold_again(store);
     if (table.woken_.empty() && !is_time_to_look) return;
     if (is_time_to_look) tended_at_ = shard_.now;
 
     std::size_t rested_bytes = 0;
     for (const auto& [place, rate] : table.woken_) {
-        if (place >= table.size() || table.rests(place)) continue;
+        if (table.record_at(place) == nullptr) continue;
         if (choose_form(place, rate.quiet_for(shard_.now) >= quiet_while, store))
             rested_bytes += table.record_size_at(place);
     }
@@ -255,8 +310,8 @@ void Residency::give_up_memory(RecordStore& store, WallTime now) {
 
 void Residency::unsettle_all() {
     ProcessTable& table = shard_.processes;
-    for (std::size_t place = 0; table.unsettled_count_ != table.awake_count_; ++place) {
-        if (!table.rests(place)) table.unsettle(place);
+    for (std::size_t place = 0; table.unsettled_count_ + table.folded_count_ != table.awake_count_; ++place) {
+        if (table.record_at(place) != nullptr) table.unsettle(place);
     }
 }
 
@@ -272,6 +327,7 @@ void Residency::look_at_awake(RecordStore& store, WallTime now) {
         unsettle_all();
     }
     const Duration passed = std::clamp(now - std::exchange(looked_at_, now), Duration{}, lap);
+    look_at_settled(store, now, passed);
     const std::size_t count = table.unsettled_count();
     const std::chrono::seconds enough = is_short_of_memory(store) ? quiet_while : quiet_while_after_work;
     std::size_t rested_bytes = 0;
@@ -288,7 +344,7 @@ void Residency::look_at_awake(RecordStore& store, WallTime now) {
         left -= found;
         for (const std::size_t place : std::span(places).first(found)) table.prefetch(place);
         for (const std::size_t place : std::span(places).first(found)) {
-            const Process& process = *table.awake_at(place);
+            const Process& process = *table.record_at(place);
             // To settle too soon costs little.
             const bool may_rest = is_wanted_for_its_memory(process, store) || !stays_awake(process);
             if (choose_form(place, may_rest ? process.rate.quiet_for(now) >= enough : !is_busy(process, now), store))

@@ -4,7 +4,8 @@
 // A process stays awake until the node is short of memory, so that a storm costs no waking and no fresh memory. The
 // exception is a small one that takes several times as much awake, or that has only been started. If that wakes after a
 // quiet while, it rests again at the end of the entry, while it is in the processor's cache. A settled one that
-// has had an event is likewise settled again there, unless it is busy.
+// has had an event is likewise settled again there, unless it is busy. And a small one is folded for as long as it is
+// quiet.
 #pragma once
 
 #include "runtime/state/process_table.hpp"
@@ -26,6 +27,9 @@ public:
     void give_up_memory(RecordStore& store, WallTime now);
     // For a process that has just been loaded, or woken without an event. True if it now rests.
     bool rest_if_idle(std::size_t place, RecordStore& store);
+
+    // For one whose state has been loaded since then.
+    void fold_if_settled(std::size_t place, Folds::PatternNumber likely = 0);
 
     // Old runs may hold earlier records of a process that has been erased.
     void note_erasure() {
@@ -49,6 +53,8 @@ private:
     void unsettle_all();
     bool rest(Process& process, RecordStore& store);
     void look_at_awake(RecordStore& store, WallTime now);
+    void fold_again(RecordStore& store);
+    void look_at_settled(RecordStore& store, WallTime now, Duration passed);
     void recount(RecordStore& store);
     void plan_moves(bool only_condemned);
     void move_records(std::size_t bytes);
@@ -61,7 +67,8 @@ private:
     // Of the running entry: those that `settle_stirred` could not settle, and those whose timers' ranks are stale.
     std::vector<std::uint32_t> changed_in_form_;
     std::vector<std::uint32_t> soon_stale_;
-    std::size_t next_place_ = 0;  // Of the lap through those that are unsettled.
+    std::size_t next_place_ = 0;    // Of the lap through those that are unsettled.
+    std::size_t next_settled_ = 0;  // Likewise.
     TimerSet::Annexes annexes_;
     std::vector<std::uint32_t> to_move_;  // Places. A removal may have given one to another process.
     WallTime moves_planned_at_;

@@ -14,6 +14,7 @@
 #include "runtime/deploy/deploys.hpp"
 #include "runtime/execute/reruns.hpp"
 #include "runtime/snapshot/digests.hpp"
+#include "runtime/snapshot/levelling.hpp"
 #include "runtime/split/splitting.hpp"
 #include "runtime/state/caution.hpp"
 #include "runtime/state/channels.hpp"
@@ -77,7 +78,7 @@ struct ShardState {
     Taken taken;
     RecentInputs recent_inputs;
     DisplacedInputs displaced_inputs;
-    ProcessTable processes;
+    ProcessTable processes{&digests};
     TimerQueue timers{processes};
     Residency residency{*this};
 
@@ -149,6 +150,8 @@ struct ShardState {
     Duration restored_clock_stepped{};                 // That of the shard whose processes a restore is loading.
     std::optional<std::uint16_t> restored_recoveries;  // As in item::Recoveries.
     SeenInRestore seen_in_restore;
+
+    std::optional<Levelling> levelling;
 
     std::unique_ptr<Tables> tables;
     std::unique_ptr<Cuts> cuts;  // After the tables that it watches.

@@ -31,7 +31,8 @@ struct BasicEvent {
     Text sender;  // For an input, the name of the token that sent it, if that is logged.
     Text message;
     ProducerId producer{};  // This and `seq` are for an input, or are a counter of calls and its count.
-    std::uint64_t seq = 0;  // In the mail, the id of a watch's letter, or of an exit's that has yet to be accepted.
+    // In the mail, the id of a watch's letter, of an exit's that has yet to be accepted, or of a timer yet to be tried.
+    std::uint64_t seq = 0;
 
     [[nodiscard]] BasicEvent<ByteView> view() const { return {cause, sender, message, producer, seq}; }
     [[nodiscard]] ByteView sending_process() const { return cause == Cause::input ? ByteView() : ByteView(sender); }
@@ -94,8 +95,7 @@ struct Ties {
         mail;  // Events that wait, because it is parked, or slow, or has not yet worked off what gathered then.
     std::uint64_t mail_bytes = 0;
     std::uint64_t inputs_in_mail = 0;
-    // The last so many of those are known to be unacknowledged. It is in no snapshot, and never affects execution.
-    std::uint64_t queued_inputs = 0;
+    std::uint64_t queued_inputs = 0;       // The last so many of those were told to wait, and are unacknowledged.
     std::uint64_t broadcasts_in_mail = 0;  // It follows from the mail.
     RepliesInMail replies_in_mail;         // Likewise.
     InputsInMail waiting_inputs;

@@ -18,11 +18,6 @@ std::uint64_t rank_of(TimerKey key) {
            std::min(id_part, highest_id_part);
 }
 
-std::uint64_t earliest_rank_of(const TimerSet& timers) {
-    const std::optional<TimerKey> earliest = timers.earliest();
-    return earliest ? rank_of(*earliest) : LeastTree::none;
-}
-
 WallTime time_of_rank(std::uint64_t rank) {
     return WallTime(Duration(static_cast<std::int64_t>(rank >> id_bits_in_rank)));
 }
@@ -34,6 +29,11 @@ TimerKey last_key_of_rank(std::uint64_t rank) {
 }
 
 }  // namespace
+
+std::uint64_t TimerQueue::earliest_rank_of(const TimerSet& timers) {
+    const std::optional<TimerKey> earliest = timers.earliest();
+    return earliest ? rank_of(*earliest) : LeastTree::none;
+}
 
 WallTime TimerQueue::next_due() const {
     const std::uint64_t least = processes_.timer_ranks_.least();

@@ -17,8 +17,10 @@ public:
     [[gnu::always_inline]] void enqueue(Process& process, TimerKey added) {
         if (!surely_ranks_above(added, process.timers.queued_rank)) enqueue(process);
     }
-    // And no earlier, for one that is about to rest.
+    // And no earlier, for one that is about to rest or be folded.
     void enqueue_exactly(Process& process);
+    // The rank that this gives it.
+    [[nodiscard]] static std::uint64_t earliest_rank_of(const TimerSet& timers);
     // Whether it would soon come up for a timer that has been put off. It is cheaper to put that right now, while its
     // record is in the cache, with `enqueue_exactly`.
     [[nodiscard]] static bool is_soon_stale(const Process& process, WallTime now) {

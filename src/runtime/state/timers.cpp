@@ -59,14 +59,14 @@ void TimerSet::share_annex(Annexes& annexes) {
     if (annex_->more && annex_->more->due_by_id.empty()) annex_->more.reset();
     if (annex_->more || annex_->third.id != 0) return;
     for (std::size_t slot = 0; slot < slots; ++slot) {
-        if (key_in(slot).id == 0) std::string().swap(annex_->messages[slot]);
+        if (key_in(slot).id == 0) Message().swap(annex_->messages[slot]);
     }
     for (const boost::intrusive_ptr<Annex>& known : annexes.known_) {
         if (!known || !could_use(*known)) continue;
         annex_ = known;
         return;
     }
-    const auto is_long = [](const std::string& message) { return message.capacity() > longest_shared; };
+    const auto is_long = [](const Message& message) { return message.capacity() > longest_shared; };
     if (std::ranges::any_of(annex_->messages, is_long)) return;
     const auto users = [](const boost::intrusive_ptr<Annex>& known) { return known ? known->use_count() : 0; };
     *std::ranges::min_element(annexes.known_, {}, users) = annex_;
@@ -75,7 +75,7 @@ void TimerSet::share_annex(Annexes& annexes) {
 std::size_t TimerSet::own_annex_bytes() const {
     if (!has_own_annex()) return 0;
     std::size_t bytes = sizeof(Annex);
-    for (const std::string& message : annex_->messages) bytes += message.capacity();
+    for (const Message& message : annex_->messages) bytes += message.capacity();
     return bytes;
 }
 
@@ -101,7 +101,7 @@ void TimerSet::add_with_other_message(TimerKey key, ByteView message) {
     Annex& annex = own_annex();
     if (const std::optional<std::size_t> free = slot_of(0)) {
         key_in(*free) = key;
-        annex.messages[*free] = message;
+        annex.messages[*free].assign(message.data(), message.size());
         return;
     }
     More& more = own_more();
@@ -135,15 +135,19 @@ ByteView TimerSet::message_of(std::uint64_t id) const {
 
 void TimerSet::replace(std::uint64_t id, std::string message) {
     Annex& annex = own_annex();
-    const std::optional<std::size_t> slot = slot_of(id);
-    (slot ? annex.messages[*slot] : annex.more->messages.at({annex.more->due_by_id.at(id), id})) = std::move(message);
+    if (const std::optional<std::size_t> slot = slot_of(id)) {
+        annex.messages[*slot].assign(message.data(), message.size());
+    } else {
+        annex.more->messages.at({annex.more->due_by_id.at(id), id}) = std::move(message);
+    }
 }
 
 std::string TimerSet::take(TimerKey key) {
     if (const std::optional<std::size_t> slot = slot_of(key.id)) {
         key_in(*slot).id = 0;
-        if (annex_->use_count() != 1) return annex_->messages[*slot];
-        return std::exchange(annex_->messages[*slot], {});
+        std::string message{ByteView(annex_->messages[*slot])};
+        if (annex_->use_count() == 1) Message().swap(annex_->messages[*slot]);
+        return message;
     }
     More& further = *more();
     further.due_by_id.erase(key.id);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/container/string.hpp>
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -153,17 +154,20 @@ public:
     std::uint64_t queued_rank = ~std::uint64_t{0};
 
 private:
+    friend class Folds;
+
     struct More {
         std::map<TimerKey, std::string> messages;
         boost::unordered_flat_map<std::uint64_t, WallTime> due_by_id;  // Of deadlines too.
         std::map<TimerKey, std::string> deadlines;
     };
+    using Message = boost::container::string;  // It holds 22 bytes in 24, where the standard one holds 15 in 32.
     // One that has a third timer, or more, is never shared.
     struct Annex : boost::intrusive_ref_counter<Annex, boost::thread_unsafe_counter> {
         Duration clock_stepped{};
         TimerKey third;
         std::unique_ptr<More> more;
-        std::array<std::string, slots> messages;  // A free slot keeps its last, which its next timer is likely to have.
+        std::array<Message, slots> messages;  // A free slot keeps its last, which its next timer is likely to have.
     };
 
     void add_with_other_message(TimerKey key, ByteView message);

@@ -159,6 +159,30 @@ export class Shapes {
         return [...new Set(structs.flatMap(({ parts }) => parts.map(({ name }) => name)))];
     }
 
+    /**
+     * Hashes, with spaces between, that a later type has too if all values of this one fit it as they are.
+     * So it may gain optional fields and choices. A journal keeps these, so they may never change.
+     */
+    factsOf(root: TypeId): string {
+        const [facts, seen] = [new Set<string>(), new Set<string>()];
+        const add = (place: string, type: TypeId, holders: TypeId[]): void => {
+            const { kind, form = Form.usual, parts, choices } = this.at(type);
+            if (seen.has(`${place} ${type}`) || holders.includes(type)) return;
+            seen.add(`${place} ${type}`);
+            const mayBeAbsent = (it: Shape): boolean => it.kind === Kind.optional && it.form !== Form.null;
+            const required = parts.filter((part) => !mayBeAbsent(this.at(part.type))).map(({ name }) => name);
+            const isNumber = kind > Kind.boolean && kind < Kind.text;
+            const sort = `${isNumber ? "number" : kind} ${form === Form.store ? Form.usual : form}`;
+            const own = kind === Kind.structure ? `{${required.sort().join()}}` : place;
+            if (kind === Kind.structure) facts.add(`${place} ${own}`);
+            else for (const choice of choices ?? [null]) facts.add(`${place} ${sort} ${JSON.stringify(choice)}`);
+            const within = kind === Kind.structure ? [] : [...holders, type];
+            parts.forEach((part, number) => add(`${own}.${part.name || number}`, part.type, within));
+        };
+        add("", root, []);
+        return [...facts].map(shortHash).join(" ");
+    }
+
     nameOf(type: TS.Type): string | undefined {
         if (isBuiltIn(type.aliasSymbol)) return undefined; // Partial<Reading> is no "Partial".
         const name = type.aliasSymbol?.name ?? type.getSymbol()?.name;

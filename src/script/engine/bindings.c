@@ -28,7 +28,7 @@ static int read_clock(struct timeval* time) {
 _Static_assert(engine_tag_int == (int)JS_TAG_INT && engine_tag_bool == (int)JS_TAG_BOOL, "");
 _Static_assert(engine_tag_null == (int)JS_TAG_NULL && engine_tag_undefined == (int)JS_TAG_UNDEFINED, "");
 _Static_assert(engine_tag_exception == (int)JS_TAG_EXCEPTION && engine_tag_object == (int)JS_TAG_OBJECT, "");
-_Static_assert(engine_tag_name == (int)JS_TAG_CATCH_OFFSET, "");
+_Static_assert(engine_tag_name == (int)JS_TAG_CATCH_OFFSET && engine_tag_hole == (int)JS_TAG_UNINITIALIZED, "");
 
 static JSContext* js;
 static JSValue unhandled;  // A map from each rejected promise that has no handler to its reason.

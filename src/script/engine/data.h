@@ -37,8 +37,9 @@ static int is_property_of_match(JSAtom name) {
 
 uint32_t engine_is_bare(EngineValue value) {
     const JSObject* const object = JS_VALUE_GET_OBJ(value);
-    return object->extensible && has_usual_prototype(object) &&
-           object->shape->prop_count == (object->class_id == JS_CLASS_ARRAY);
+    const int is_array = object->class_id == JS_CLASS_ARRAY;
+    if (is_array && (!object->fast_array || object->prop[0].u.value != JS_NewInt32(js, object->u.array.count))) return 0;
+    return object->extensible && has_usual_prototype(object) && object->shape->prop_count == is_array;
 }
 
 uint32_t engine_hides_some(EngineValue value) {
@@ -100,7 +101,7 @@ static uint32_t list_contents(JSValueConst value) {
         listed[count] = object->u.array.u.values[count];
     for (JSProperty* item; count < length; ++count) {
         const JSShapeProperty* const named = find_own_property(&item, object, __JS_AtomFromUInt32(count));
-        listed[count] = named != NULL && is_field(named) ? item->u.value : JS_UNDEFINED;
+        listed[count] = named == NULL ? JS_UNINITIALIZED : is_field(named) ? item->u.value : JS_UNDEFINED;
     }
     for (int place = 0; kind == engine_object && place < object->shape->prop_count; ++place) {
         if (!is_field(&object->shape->prop[place])) continue;
@@ -169,7 +170,9 @@ void engine_put(EngineValue object, EngineValue key, EngineValue value) {
         engine_add(object, JS_DupValue(js, key), JS_DupValue(js, value));
     } else {
         const JSAtom name = kind == engine_array ? __JS_AtomFromUInt32(JS_VALUE_GET_INT(key)) : JS_VALUE_GET_INT(key);
-        JS_DefinePropertyValue(js, object, name, JS_DupValue(js, value), JS_PROP_C_W_E);
+        const int is_hole = JS_IsUninitialized(value);
+        JS_DefinePropertyValue(js, object, name, is_hole ? JS_UNDEFINED : JS_DupValue(js, value), JS_PROP_C_W_E);
+        if (is_hole) delete_property(js, JS_VALUE_GET_OBJ(object), name);
     }
 }
 
@@ -178,6 +181,37 @@ void engine_remove(EngineValue object, EngineValue key) {
     if (kind == engine_array) JS_SetProperty(js, object, JS_ATOM_length, key);
     if (kind == engine_object) delete_property(js, JS_VALUE_GET_OBJ(object), JS_VALUE_GET_INT(key));
     if (has_entries(kind)) js_map_delete(js, object, 1, &key, kind == engine_set ? MAGIC_SET : 0);
+}
+
+uint32_t engine_serial_at(EngineValue collection, uint32_t place) {
+    JSMapState* const map = JS_VALUE_GET_OBJ(collection)->u.map_state;
+    if (place >= map->record_count) return map->next_serial;
+    for (struct list_head* link = map->records.next;; link = link->next) {
+        const JSMapRecord* const record = list_entry(link, JSMapRecord, link);
+        if (!record->empty && place-- == 0) return record->serial;
+    }
+}
+
+uint32_t engine_count_entries_before(EngineValue collection, uint32_t serial) {
+    JSMapState* const map = JS_VALUE_GET_OBJ(collection)->u.map_state;
+    uint32_t count = map->record_count;
+    struct list_head* link;
+    list_for_each_prev(link, &map->records) {
+        const JSMapRecord* const record = list_entry(link, JSMapRecord, link);
+        if (record->serial < serial) break;
+        count -= !record->empty;
+    }
+    return count;
+}
+
+// An iterator has a reference to its entry, which stays in the list even if it is deleted.
+uint32_t engine_is_in_loop(EngineValue collection) {
+    struct list_head* link;
+    list_for_each(link, &JS_VALUE_GET_OBJ(collection)->u.map_state->records) {
+        const JSMapRecord* const record = list_entry(link, JSMapRecord, link);
+        if (record->empty || record->ref_count > 1) return 1;
+    }
+    return 0;
 }
 
 static int are_alike(JSValueConst one, JSValueConst other, int depth);

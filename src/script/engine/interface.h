@@ -18,6 +18,7 @@ enum {
     engine_tag_bool = 1,
     engine_tag_null = 2,
     engine_tag_undefined = 3,
+    engine_tag_hole = 4,  // In `contents_of`, for a place of an array that has no item.
     engine_tag_name = 5,  // An EngineName, as a key in `contents_of`. No script has such a value.
     engine_tag_exception = 6
 };
@@ -141,6 +142,10 @@ EXPORT(uint32_t, line_of_maker, EngineAddress part);
 
 // An array of a label and then a value, for a range of the things that the value holds directly. See parts.h.
 EXPORT(EngineValue, parts_of, EngineValue value, uint32_t first, uint32_t most, uint32_t opens_image);
+// The same for all that an event's object holds, with its accessors, its hidden properties and its `local_prototype_of`.
+EXPORT(EngineValue, all_parts_of, EngineValue object);
+// One that the event has made, as for a class within a function. It is only lent, and undefined if there is none.
+EXPORT(EngineValue, local_prototype_of, EngineValue object);
 EXPORT(EngineValue, head_of, EngineValue string, uint32_t most);
 // Of a function's own code, without its variables' names. Zero for any other value.
 EXPORT(uint32_t, hash_of_code, EngineValue value, uint32_t has_only_marks);
@@ -155,10 +160,14 @@ EXPORT(uint32_t, hides_some, EngineValue data);  // It has a getter, a #private 
 EXPORT(uint32_t, is_of_class, EngineValue data);
 EXPORT(uint32_t, traits_of, EngineValue data);
 EXPORT(void, set_traits, EngineValue data, uint32_t traits);
-EXPORT(uint32_t, is_bare, EngineValue collection);  // It has no traits, no class and no property but its length.
+EXPORT(uint32_t, is_bare, EngineValue collection);  // It has no traits, class or hole, and no property but its length.
 // The key of an array's item is its place. A date has none, and a set no value.
 EXPORT(void, put, EngineValue data, EngineValue key, EngineValue value);
 EXPORT(void, remove, EngineValue data, EngineValue key);  // An array also loses all later items.
+// These take a map or a set, each of whose entries has a greater serial number than those that were added before it.
+EXPORT(uint32_t, serial_at, EngineValue collection, uint32_t place);  // Past the end, that of the next to be added.
+EXPORT(uint32_t, count_entries_before, EngineValue collection, uint32_t serial);
+EXPORT(uint32_t, is_in_loop, EngineValue collection);  // An iterator has begun it, and has not come to its end.
 // Zero unless the value is a plain object with no traits, whose fields are all defined, and among those names in their
 // order. The upper half then has a bit for each name that it has, and the lower the address of the values.
 EXPORT(uint64_t, usual_fields_of, EngineValue value, EngineAddress names, uint32_t count);

@@ -100,6 +100,40 @@ EngineValue engine_parts_of(EngineValue value, uint32_t first, uint32_t most, ui
     return parts.found;
 }
 
+EngineValue engine_local_prototype_of(EngineValue object) {
+    JSObject* const prototype = JS_VALUE_GET_OBJ(object)->shape->proto;
+    return prototype == NULL || is_of_image(prototype) ? JS_UNDEFINED : JS_MKPTR(JS_TAG_OBJECT, prototype);
+}
+
+static void add_accessor(Parts* parts, const char* kind, JSAtom name, JSObject* function) {
+    if (function == NULL) return;
+    engine_add(parts->found, JS_ConcatString3(js, kind, JS_AtomToString(js, name), ""), JS_UNDEFINED);
+    engine_add(parts->found, JS_DupValue(js, JS_MKPTR(JS_TAG_OBJECT, function)), JS_UNDEFINED);
+}
+
+EngineValue engine_all_parts_of(EngineValue value) {
+    Parts parts = {engine_parts_of(value, 0, INT32_MAX, /*opens_image=*/0), 0, 0, INT32_MAX};
+    JSObject* const object = JS_VALUE_GET_OBJ(value);
+    if (is_of_image(object) || engine_is_scratch(value)) return parts.found;
+    for (int place = 0; place < object->shape->prop_count; ++place) {
+        const JSShapeProperty* const named = &object->shape->prop[place];
+        const JSProperty* const property = &object->prop[place];
+        // A function gets its property "prototype" only when something looks at that.
+        if (named->atom == JS_ATOM_NULL || (named->atom == JS_ATOM_prototype && (named->flags & JS_PROP_WRITABLE)))
+            continue;
+        if ((named->flags & JS_PROP_TMASK) == JS_PROP_GETSET) {
+            add_accessor(&parts, "get ", named->atom, property->u.getset.getter);
+            add_accessor(&parts, "set ", named->atom, property->u.getset.setter);
+        } else if ((named->flags & JS_PROP_TMASK) == JS_PROP_NORMAL && !holds_data(object, place) &&
+                   (JS_IsObject(property->u.value) || named->atom == JS_ATOM_message)) {
+            add_part(&parts, named->atom, property->u.value);
+        }
+    }
+    const JSValue prototype = engine_local_prototype_of(value);
+    if (prototype != JS_UNDEFINED) add_part(&parts, JS_ATOM___proto__, prototype);
+    return parts.found;
+}
+
 EngineValue engine_head_of(EngineValue string, uint32_t most) {
     const JSValue flat = JS_ToString(js, string);
     const JSValue head = js_sub_string(js, JS_VALUE_GET_STRING(flat), 0, min_uint32(most, engine_length_of(flat)));

@@ -38,6 +38,7 @@ export interface Extra {
     ids: Uint[];
     hasNumbers: boolean;
     mayBeStale: boolean;
+    holes: Uint32[];
 }
 
 export interface NotesAtPath {

@@ -131,7 +131,9 @@ export class Flows {
 
     #handler(process: number, name: string): Handler {
         const owner = this.classes[process] as Record<string, AsyncMethod>;
-        const { state, holdsObjects, asyncHandlers } = this.outline.processes[process] as Outline["processes"][0];
+        const { state, holdsObjects, facts, asyncHandlers } = this.outline.processes[
+            process
+        ] as Outline["processes"][0];
         const types = asyncHandlers[name];
         const method = owner[name];
         if (!types || !method) return host.fail(`the waiting handler ${name} would be stranded: its class lacks it`);
@@ -139,6 +141,7 @@ export class Flows {
             name,
             state,
             holdsObjects,
+            facts,
             takes: types.takes,
             reply: types.reply,
             run: (replay, message) => method.call(owner, enterFlow(replay), message),

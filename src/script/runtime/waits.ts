@@ -183,7 +183,8 @@ export class Waits {
         if (races) addOnce(replay.journal.enumerators, needsSharing);
         call.timer = begin({ flow: replay.id, call: number });
         call.awaits = type === undefined ? true : replay.nameOf(type);
-        if (races) call.since = host.now();
+        // Many events can have one time, but a process numbers its timers in order.
+        if (races) call.since = call.timer;
     }
 
     #keptFor(type: TypeMark, receive: number): number | undefined {

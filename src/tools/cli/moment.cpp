@@ -20,7 +20,8 @@ WallTime parse_moment(const std::string& text, WallTime now) {
         const std::array<Duration, 4> units{1s, 1min, 1h, 24h};
         return now - std::stoi(text) * units.at(std::string_view("smhd").find(text.back()));
     }
-    if (const std::optional<WallTime> time = query::parse_iso_time(text)) return *time;
+    if (const std::optional<query::IsoTime> time = query::parse_iso_time(text))
+        return time->whole + std::chrono::floor<WallTime::duration>(time->fraction);
     throw std::runtime_error(
         fmt::format("\"{}\" is no time: write 2027-01-15T08:00:00Z or 2027-01-15T09:00+01:00, or how long ago, as in "
                     "90s, 10m or 2h",

@@ -8,24 +8,22 @@ AvroValues::AvroValues(const OutOptions& options, PatientClient& client) : optio
     avro::check_registry(options.registry, client);
     const auto consumer = client.ask({.target = "/v1/consumers/" + rest::percent_encode(options.consumer)}).json();
     has_one_type_ = consumer.at("types").as_array().size() == 1;
-    refresh();
+    module_ = fetch_module(client);
 }
 
-bool AvroValues::refresh() {
-    std::shared_ptr<const schema::Schema> running = fetch_module(client_);
-    if (module_ && module_->encoded() == running->encoded()) return false;
-    module_ = std::move(running);
-    known_.clear();
-    return true;
+void AvroValues::require_same_types() {
+    using namespace std::chrono_literals;
+    for (;; client_.pause(100ms)) {
+        const rest::Response running = client_.ask({.target = "/v1/schema?encoded=true"});
+        if (running.body != module_->encoded()) throw TypesChanged();
+        if (!running.headers.contains("tandem-deploying")) return;
+    }
 }
 
 // A shard may switch before the box that is asked has heard that the deploy is over.
-bool AvroValues::refresh_soon() {
+void AvroValues::await_other_types() {
     using namespace std::chrono_literals;
-    for (const Instant end = steady_now() + 5s; steady_now() < end; client_.pause(100ms)) {
-        if (refresh()) return true;
-    }
-    return false;
+    for (const Instant end = steady_now() + 5s; steady_now() < end; client_.pause(100ms)) require_same_types();
 }
 
 AvroValues::Known& AvroValues::find(const std::string& type) {
@@ -41,7 +39,7 @@ std::string_view AvroValues::encode(const std::string& type, std::string_view js
         value_ = avro::frame_for(0);
         const std::string left_out = known.encoder.append(json, value_);
         if (!left_out.empty() && !known.lost_fields.contains(left_out)) {
-            if (refresh_soon()) return encode(type, json);
+            await_other_types();
             if (!options_.drops_lost_fields) {
                 throw std::runtime_error(fmt::format(
                     "a record has the field {}, which the running module's {} lacks. To write such records without it, "
@@ -58,7 +56,7 @@ std::string_view AvroValues::encode(const std::string& type, std::string_view js
         const std::string frame = avro::frame_for(*known.schema_id);
         return value_.replace(0, frame.size(), frame);
     } catch (const avro::BadValue& error) {
-        if (refresh_soon()) return encode(type, json);
+        await_other_types();
         throw std::runtime_error(fmt::format("cannot write a {:?} in Avro: {}", type, error.what()));
     }
 }

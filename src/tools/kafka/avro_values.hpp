@@ -8,12 +8,18 @@
 
 namespace tandem::kafka {
 
+// By a deploy. Values that are not committed yet may have the wrong schema, and must be encoded anew.
+struct TypesChanged {};
+
 class AvroValues {
 public:
     AvroValues(const OutOptions& options, PatientClient& client);
 
-    // It lasts until the next call. Throws std::runtime_error if the record cannot be written, or Stopped.
+    // It lasts until the next call. Throws std::runtime_error if the record cannot be written,
+    // TypesChanged or Stopped.
     std::string_view encode(const std::string& type, std::string_view json);
+    // Call it before values are committed. It waits for the end of a deploy that changes types. Throws TypesChanged.
+    void require_same_types();
 
 private:
     struct Known {
@@ -25,9 +31,7 @@ private:
     };
 
     Known& find(const std::string& type);
-    // These return whether a deploy has changed the types.
-    bool refresh();
-    bool refresh_soon();
+    void await_other_types();
 
     const OutOptions& options_;
     PatientClient& client_;

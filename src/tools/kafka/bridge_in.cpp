@@ -6,6 +6,7 @@
 #include <list>
 #include <thread>
 
+#include "base/check.hpp"
 #include "tools/kafka/batches.hpp"
 #include "tools/kafka/bridges.hpp"
 #include "tools/kafka/partition_feeder.hpp"
@@ -20,19 +21,26 @@ constexpr Duration position_interval = 1s;  // Storing it costs a commit on ever
 constexpr int poll_ms = 100;
 constexpr Duration topic_check_interval = 5s;  // While no record comes.
 constexpr Duration time_to_finish_a_batch = 5s;
+constexpr Duration ping_interval = 2s;
+constexpr Duration longest_silence = 15s;  // Of the cluster. Any failover is over long before.
+
+// Another bridge may still reach the cluster, and gets this one's partitions only if it leaves the group.
+struct OutOfTouch {};
 
 class GroupMember {
 public:
-    GroupMember(const InOptions& options, RefusedTopic& refused) : options_(options), refused_(refused) {
+    GroupMember(const InOptions& options, const std::string& group, RefusedTopic& refused)
+        : options_(options), refused_(refused) {
         // A full queue stops librdkafka's fetching for a whole second, so its limit is in bytes alone.
-        const Settings usual{{"group.id", options.name},
+        const Settings usual{{"group.id", group},
                              {"session.timeout.ms", "6000"},
                              {"heartbeat.interval.ms", "1000"},
                              {"queued.min.messages", "10000000"},
                              {"fetch.wait.max.ms", "100"},
                              {"check.crcs", "true"},
                              {"topic.metadata.refresh.interval.ms", "10000"}};
-        const Settings required{{"auto.offset.reset", "error"}, {"enable.auto.offset.store", "false"}};
+        const Settings required{
+            {"auto.offset.reset", "error"}, {"enable.auto.offset.store", "false"}, {"group.protocol", "classic"}};
         Config config = make_config(usual, options.settings, required);
         // A reader must know when it has caught up, whatever the file of settings says.
         rd_kafka_conf_set(config.get(), "enable.partition.eof", "true", nullptr, 0);
@@ -56,12 +64,15 @@ public:
     // Throws the first failure of any partition.
     void run() {
         PatientClient client(options_.cluster, 0, [this] { return is_interrupted() || has_ended_; });
+        // On its own thread, since this one waits for the cluster whenever it is given partitions.
+        const std::jthread watcher([this] { guarded([this] { watch_cluster(); }); });
         guarded([&] {
             while (!is_interrupted() && !has_ended_) {
                 same_topic_.check(topic_check_interval, client);
                 if (const Record news{rd_kafka_consumer_poll(handle_.get(), poll_ms)}) check_news(*news);
             }
         });
+        has_ended_ = true;
         const std::lock_guard lock(mutex_);
         if (failure_) std::rethrow_exception(failure_);
     }
@@ -102,6 +113,16 @@ private:
             if (!failure_) failure_ = std::current_exception();
             has_ended_ = true;
         }
+    }
+
+    // Ends by throwing OutOfTouch or Stopped.
+    void watch_cluster() {
+        PatientClient client(options_.cluster, 0, [this] { return is_interrupted() || has_ended_; });
+        for (Instant answered_at = steady_now(); steady_now() < answered_at + longest_silence;) {
+            for (const Instant due = steady_now() + ping_interval; steady_now() < due;) client.pause(50ms);
+            if (client.try_to_call({.target = "/v1/ping"})) answered_at = steady_now();
+        }
+        throw OutOfTouch();
     }
 
     // librdkafka gets over these errors by itself.
@@ -150,14 +171,9 @@ private:
         }
         if (offset >= oldest) return offset;
         if (same_log.has_no_record_between(offset, oldest)) return oldest;
-        accept_gap(fmt::format("Kafka no longer has the offsets {} to {} of partition {} of {}", offset, oldest - 1,
-                               partition, options_.topic));
+        accept_gap(options_, fmt::format("Kafka no longer has the offsets {} to {} of partition {} of {}", offset,
+                                         oldest - 1, partition, options_.topic));
         return oldest;
-    }
-
-    void accept_gap(const std::string& gap) const {
-        if (!options_.accepts_gap) throw std::runtime_error(gap + ". To go on without them, give --accept-gap");
-        log("{}. Going on without them.", gap);
     }
 
     [[nodiscard]] PositionRead start_of(std::int32_t partition, PatientClient& client) const {
@@ -166,6 +182,7 @@ private:
         const std::uint64_t first = first_offset_of_destination(options_, partition, client);
         if (start.position >= first) return start;
         accept_gap(
+            options_,
             fmt::format("A shard has lost the offsets {} to {} of partition {} of {}, which the other shards have had "
                         "under another --to",
                         start.position, first - 1, partition, options_.topic));
@@ -180,6 +197,7 @@ private:
             begin_name(options_, client, [&] { return offsets_of_all(client); });
         }
         for (rd_kafka_topic_partition_t& given : partitions) {
+            TANDEM_CHECK(std::ranges::count(readers_, given.partition, &Reader::partition) == 0);
             // At its reader's box, since the boxes may be of two clusters after a recovery.
             PatientClient client(options_.cluster, static_cast<std::size_t>(given.partition), must_end);
             client.pause({});
@@ -245,13 +263,15 @@ private:
             const std::vector<Record> records = take_records(reader);
             if (!records.empty()) same_topic_.check(SameTopic::shortest_remaking, client);
             for (std::span left(records); !left.empty();) {
-                const std::span<const Record> sent = same_log.prepare_to_send(left, same_topic_.has_id());
+                const std::span<const Record> sent =
+                    same_log.prepare_to_send(left, same_topic_.has_id(), feeder.position() != 0);
                 feeder.feed(sent);
                 left = left.subspan(sent.size());
             }
             if (steady_now() - stored_at < position_interval) continue;
             stored_at = steady_now();
             store_position();
+            same_log.check_while_idle();
         }
         store_position();
         same_log.hand_over();
@@ -285,7 +305,9 @@ void bridge_in(const InOptions& options) {
     check_destination(options, client);
     start_again_after_passing_errors([&] {
         try {
-            GroupMember(options, refused).run();
+            GroupMember(options, group_of(options, client), refused).run();
+        } catch (const OutOfTouch&) {
+            log("The bridge has left its group, and joins again once it reaches the cluster.");
         } catch (const WentBack&) {
             log("The cluster has gone back, so the bridge reads again from its positions.");
         }

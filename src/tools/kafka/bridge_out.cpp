@@ -100,7 +100,7 @@ public:
     ConsumerWriter(const OutOptions& options, Progress& progress, Batching& batching, bool& may_add_partitions)
         : options_(options), progress_(progress), batching_(batching), may_add_partitions_(may_add_partitions) {}
 
-    // Throws KafkaError, or Stopped if Kafka takes too long over the last commit.
+    // Throws KafkaError, TypesChanged, or Stopped if Kafka takes too long over the last commit.
     void run() {
         if (!options_.registry.url.empty()) avro_.emplace(options_, kafka_waits_);
         take_over();
@@ -147,12 +147,12 @@ private:
             const FencedWriter fence(options_.settings, options_.topic, name, kafka_waits_);
         });
         if (!progress_.has_notes()) {
-            log("Kafka has no note of how far this consumer is in {}. If a bridge has written records and did not "
-                "acknowledge them, they are written again.",
+            log("Kafka has no note of how far this consumer is in {}, or only notes of another history. If a bridge "
+                "has written records and did not acknowledge them, they are written again.",
                 options_.topic);
         }
         const std::int32_t all = progress_.count_partitions();
-        const std::int32_t earlier = std::max(note_.partitions, progress_.most_partitions_in_notes());
+        const std::int32_t earlier = progress_.most_partitions_in_notes(note_);
         note_.partitions = earlier == 0 || may_add_partitions_ ? all : std::min(all, earlier);
         if (earlier != 0 && note_.partitions != earlier) commit();
         may_add_partitions_ = false;
@@ -175,7 +175,7 @@ private:
 
     void write(const rest::Event& event) {
         std::string_view body;
-        bool is_perhaps_repeated = false;
+        bool is_perhaps_repeated = progress_.is_perhaps_written(event.whole_id);
         std::array<Header, 6> headers{{{"tandem-number"},
                                        {"tandem-plain-id"},
                                        {"tandem-type"},
@@ -207,6 +207,7 @@ private:
     [[nodiscard]] bool has_news() const { return !latest_id_.empty(); }
 
     void commit() {
+        if (has_news() && avro_) avro_->require_same_types();
         if (has_news()) note_.last_id = latest_id_;
         writer_.commit(note_.text());
         if (has_news()) unacknowledged_id_ = std::exchange(latest_id_, {});
@@ -276,6 +277,8 @@ void bridge_out(const OutOptions& options) {
         batching.records_in_transaction = 0;
         try {
             ConsumerWriter(options, progress, batching, may_add_partitions).run();
+        } catch (const TypesChanged&) {
+            log("A deploy has changed the types, so the bridge writes its open transaction again.");
         } catch (const KafkaError& error) {
             if (error.is_about_size() && batching.records_in_transaction > 1 && batching.most_bytes > 1)
                 return log("Kafka refuses a batch, so the next have up to {} bytes.", batching.most_bytes /= 2);

@@ -85,7 +85,8 @@ TopicFacts describe_topic(const Handle& handle, const std::string& topic, const 
     return facts;
 }
 
-std::vector<std::string> list_groups(const Handle& handle, std::string_view prefix, const PatientClient& client) {
+std::vector<std::string> list_groups(const Handle& handle, const std::string& topic, std::string_view prefix,
+                                     const PatientClient& client) {
     std::vector<std::string> groups;
     const auto read = [&](const rd_kafka_event_t* answer) {
         for (const rd_kafka_error_t* error : items_of(rd_kafka_ListConsumerGroups_result_errors, answer)) {
@@ -99,6 +100,8 @@ std::vector<std::string> list_groups(const Handle& handle, std::string_view pref
         return RD_KAFKA_RESP_ERR_NO_ERROR;
     };
     ask_until_answered(handle, "list the groups", client, [&] {
+        // With no broker up, the library's request would dial thousands of times a second.
+        if (const auto error = refresh_leaders(handle, topic)) return error;
         return ask_admin(handle, std::bind_front(rd_kafka_ListConsumerGroups, handle.get()), read);
     });
     return groups;

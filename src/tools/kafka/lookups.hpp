@@ -26,7 +26,8 @@ struct TopicFacts {
 TopicFacts describe_topic(const Handle& handle, const std::string& topic, const PatientClient& client);
 
 // Of the groups that the bridge may see.
-std::vector<std::string> list_groups(const Handle& handle, std::string_view prefix, const PatientClient& client);
+std::vector<std::string> list_groups(const Handle& handle, const std::string& topic, std::string_view prefix,
+                                     const PatientClient& client);
 
 enum class Settled : bool { no, yes };
 // The text that the group has committed with its offset in the topic's first partition, or none. For a settled one, it

@@ -52,7 +52,10 @@ PartitionFeeder::PartitionFeeder(const InOptions& options, std::int32_t partitio
 
 void PartitionFeeder::add_input(const rd_kafka_message_t& record) {
     try {
-        if (auto input = reader_.read(record)) open_.push_back({std::move(*input), &record});
+        std::optional<RecordReader::Input> input = reader_.read(record);
+        if (!input) return;
+        if (!input->why_refused.empty() && options_.refused_to.empty()) return refuse(record, input->why_refused);
+        open_.push_back({std::move(*input), &record});
     } catch (const schema::JsonError& error) {
         refuse(record, error.what());
     }

@@ -25,10 +25,9 @@ public:
     [[nodiscard]] bool has_stored_all() const { return position_ == fed_through_; }
 
 private:
+    // Once it is refused, a blank is sent in its place. Otherwise a later reading could find the record valid.
     struct Input : RecordReader::Input {
         const rd_kafka_message_t* record = nullptr;
-        // Once this is set, a blank is sent in its place. Otherwise a later reading could find the record valid.
-        std::string why_refused;
         bool has_used_number = false;     // By something else, which may be an earlier bridge's blank.
         bool follows_unanswered = false;  // In the latest batch.
         std::string_view line;            // In that batch. Empty if it was left out.

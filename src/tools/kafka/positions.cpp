@@ -21,6 +21,10 @@ std::string position_path(std::string_view producer) {
     return fmt::format("/v1/producers/{}/position", rest::percent_encode(producer));
 }
 
+std::string producer_of_beginning(const InOptions& options) {
+    return options.name + ":begun";
+}
+
 std::string producer_of_change(const InOptions& options, std::int32_t partition) {
     return producer_of(options, partition) + ":since";
 }
@@ -50,7 +54,14 @@ PositionRead read_position_and_timeline(PatientClient& client, std::string_view 
     const boost::json::object body = response.json().as_object();
     return {body.at("position").to_number<std::uint64_t>(),
             body.at(body.contains("highest") ? "highest" : "position").to_number<std::uint64_t>(),
-            response.headers["tandem-timeline"], response.headers["tandem-history"]};
+            response.headers["tandem-timeline"], response.headers["tandem-history"],
+            body.contains("furthest") ? body.at("furthest").to_number<std::uint64_t>() : 0};
+}
+
+std::string group_of(const InOptions& options, PatientClient& client) {
+    const std::string cluster =
+        client.ask({.target = position_path(producer_of_beginning(options))}).headers["tandem-cluster"];
+    return cluster.empty() ? options.name : fmt::format("{}:{}", options.name, cluster);  // A box of 0.6.1 names none.
 }
 
 std::uint64_t read_highest(PatientClient& client, std::string_view producer) {
@@ -68,7 +79,7 @@ void raise_position(PatientClient& client, std::string_view producer, std::uint6
 }
 
 void begin_name(const InOptions& options, PatientClient& client, const std::function<std::vector<Offsets>()>& look_up) {
-    const std::string mark = options.name + ":begun";
+    const std::string mark = producer_of_beginning(options);
     if (read_highest(client, mark) == name_has_begun) return;
     const std::vector<Offsets> partitions = look_up();
     std::vector<std::int32_t> unread;

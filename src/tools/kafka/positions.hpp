@@ -16,9 +16,10 @@ std::string fill_pattern(std::string_view pattern, std::string_view key, std::in
 
 struct PositionRead {
     std::uint64_t position = 0;
-    std::uint64_t highest = 0;  // Of any shard. A recovery sets only some back.
-    std::string timeline;       // The inputs that are sent from there on count only while the cluster keeps this.
-    std::string history;        // With this mark, no other cluster takes them.
+    std::uint64_t highest = 0;   // Of any shard. A recovery sets only some back.
+    std::string timeline;        // The inputs that are sent from there on count only while the cluster keeps this.
+    std::string history;         // With this mark, no other cluster takes them.
+    std::uint64_t furthest = 0;  // The highest number that a process has had, if that is past the position.
 };
 PositionRead read_position_and_timeline(PatientClient& client, std::string_view producer);
 // For what the bridge has noted of itself, which stays true though a shard has lost it.
@@ -26,6 +27,9 @@ std::uint64_t read_highest(PatientClient& client, std::string_view producer);
 // Throws WentBack if it is below `from`, or the cluster has left the timeline.
 void raise_position(PatientClient& client, std::string_view producer, std::uint64_t from, std::uint64_t to,
                     const std::string& timeline = {});
+
+// Bridges of two clusters must not share a group, or each cluster would get only some of the partitions.
+std::string group_of(const InOptions& options, PatientClient& client);
 
 // A new name starts at each partition's oldest record. This stores those offsets, and then that the name has begun.
 // From then on, a position of 0 is the offset 0, also in a partition that is added.

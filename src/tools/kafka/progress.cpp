@@ -79,21 +79,22 @@ Note Progress::read_own_note() const {
 }
 
 std::vector<Progress::Author> Progress::find_overlapping_authors() const {
-    const auto cluster_of = [](std::string_view issuer) { return issuer.substr(0, stream_id::cluster_digits); };
     std::vector<Author> authors{own_};
-    for (const std::string& name : list_groups(handle_, prefix_, client_)) {
+    for (const std::string& name : list_groups(handle_, options_.topic, prefix_, client_)) {
         std::string_view rest = std::string_view(name).substr(prefix_.size());
         const std::string_view issuer = take_before(rest, ':');
-        // The cluster takes an acknowledgement for a consumer that has been deleted since, but it covers no record.
-        const bool is_of_deleted = issuer != own_.issuer && cluster_of(issuer) == cluster_of(own_.issuer);
-        if (name != own_.name && !is_of_deleted && points_of(rest).overlaps(points_of(own_.part)))
+        if (name != own_.name && points_of(rest).overlaps(points_of(own_.part)))
             authors.push_back({name, std::string(issuer), std::string(rest)});
     }
     return authors;
 }
 
 bool Progress::acknowledge(const Author& author, const Note& note) {
-    if (note.last_id.empty()) return false;
+    // The cluster would take the id of a consumer that was deleted, or that a recovery made anew, and do nothing.
+    const auto cluster_of = [](std::string_view issuer) { return issuer.substr(0, stream_id::cluster_digits); };
+    const bool is_of_earlier_consumer =
+        author.issuer != own_.issuer && cluster_of(author.issuer) == cluster_of(own_.issuer);
+    if (note.last_id.empty() || is_of_earlier_consumer) return false;
     const rest::Response response = client_.call(acknowledgement(options_, author.part, note.last_id));
     if (!response.ok() && response.status != 409 && response.status != 400)
         throw std::runtime_error(response.problem());
@@ -102,26 +103,40 @@ bool Progress::acknowledge(const Author& author, const Note& note) {
 
 void Progress::read_notes(const std::function<void(const std::string& name)>& fence) {
     written_.clear();
+    unplaced_.clear();
     for (const Author& author : find_overlapping_authors()) {
         // Another cluster may write a consumer of this name to the topic too. Only this one knows its own past.
-        if (author.issuer != own_.issuer && !acknowledge(author, note_of(author, Settled::no))) continue;
+        if (author.issuer != own_.issuer) {
+            if (const Note note = note_of(author, Settled::no); !acknowledge(author, note)) {
+                unplaced_.push_back({points_of(author.part), note});
+                continue;
+            }
+        }
         if (fence && author.name != own_.name) fence(author.name);
         const Note note = note_of(author, fence ? Settled::yes : Settled::no);
-        if (acknowledge(author, note)) written_.push_back({points_of(author.part), note});
+        (acknowledge(author, note) ? written_ : unplaced_).push_back({points_of(author.part), note});
     }
 }
 
-bool Progress::is_written(std::string_view id) const {
+bool Progress::Written::covers(std::string_view id) const {
     const std::string_view place = stream_id::place_in(id);
-    return std::ranges::any_of(written_, [&](const Written& written) {
-        return place <= stream_id::place_in(written.note.last_id) &&
-               written.points.contains(number_in(place.substr(std::min(place.size(), stream_id::stamp_digits)), 16));
-    });
+    return place <= stream_id::place_in(note.last_id) &&
+           points.contains(number_in(place.substr(std::min(place.size(), stream_id::stamp_digits)), 16));
 }
 
-std::int32_t Progress::most_partitions_in_notes() const {
-    std::int32_t most = 0;
+bool Progress::is_written(std::string_view id) const {
+    return std::ranges::any_of(written_, [&](const Written& written) { return written.covers(id); });
+}
+
+bool Progress::is_perhaps_written(std::string_view id) const {
+    return std::ranges::any_of(unplaced_, [&](const Written& written) { return written.covers(id); });
+}
+
+std::int32_t Progress::most_partitions_in_notes(const Note& own) const {
+    std::int32_t most = own.partitions;
     for (const Written& written : written_) most = std::max(most, written.note.partitions);
+    if (own.partitions != 0) return most;
+    for (const Written& written : unplaced_) most = std::max(most, written.note.partitions);
     return most;
 }
 

@@ -36,10 +36,13 @@ public:
     // Reads the notes, and acknowledges them. `fence`, if given, is called with each predecessor's name before its note
     // is read.
     void read_notes(const std::function<void(const std::string& name)>& fence = {});
-    // These three go by the latest reading.
+    // These go by the latest reading.
     [[nodiscard]] bool has_notes() const { return !written_.empty(); }
     [[nodiscard]] bool is_written(std::string_view id) const;
-    [[nodiscard]] std::int32_t most_partitions_in_notes() const;
+    // By a note that the cluster cannot place. It may be of its own past, as after a second restore of one backup.
+    [[nodiscard]] bool is_perhaps_written(std::string_view id) const;
+    // Notes that cannot be placed count only until this writer has chosen. Zero if no note has chosen.
+    [[nodiscard]] std::int32_t most_partitions_in_notes(const Note& own) const;
 
 private:
     struct Author {
@@ -50,6 +53,8 @@ private:
     struct Written {
         Range points;
         Note note;
+
+        [[nodiscard]] bool covers(std::string_view id) const;
     };
 
     [[nodiscard]] std::vector<Author> find_overlapping_authors() const;
@@ -63,6 +68,7 @@ private:
     Author own_;
     Handle handle_;
     std::vector<Written> written_;
+    std::vector<Written> unplaced_;
 };
 
 }  // namespace tandem::kafka

@@ -59,16 +59,34 @@ RecordFinder::RecordFinder(const Settings& settings, const std::string& topic)
       topic_(make_topic(handle_, topic)) {}
 
 Offsets RecordFinder::offsets_of(std::int32_t partition, const PatientClient& client) const {
-    constexpr int query_ms = 2000;
+    const auto [oldest, end] = edges_of(partition, client);
+    return {oldest.offset, end.offset};
+}
+
+LogEdges RecordFinder::edges_of(std::int32_t partition, const PatientClient& client) const {
     const char* const topic = rd_kafka_topic_name(topic_.get());
-    Offsets offsets;
+    LogEdges edges;
     ask_until_answered(handle_, fmt::format("look up partition {} of {}", partition, topic), client, [&] {
-        const rd_kafka_resp_err_t error =
-            rd_kafka_query_watermark_offsets(handle_.get(), topic, partition, &offsets.oldest, &offsets.end, query_ms);
+        const rd_kafka_resp_err_t error = ask_for_edges(partition, edges);
         if (error != RD_KAFKA_RESP_ERR_NO_ERROR) refresh_leaders(handle_, topic);
         return error;
     });
-    return offsets;
+    return edges;
+}
+
+rd_kafka_resp_err_t RecordFinder::ask_for_edges(std::int32_t partition, LogEdges& edges) const {
+    constexpr int query_ms = 2000;
+    const auto ask = [&](std::int64_t which, LogEdge& edge) {
+        const Partitions list(rd_kafka_topic_partition_list_new(1));
+        rd_kafka_topic_partition_t& place =
+            *rd_kafka_topic_partition_list_add(list.get(), rd_kafka_topic_name(topic_.get()), partition);
+        place.offset = which;
+        if (const auto error = rd_kafka_offsets_for_times(handle_.get(), list.get(), query_ms)) return error;
+        edge = {place.offset, rd_kafka_topic_partition_get_leader_epoch(&place)};
+        return place.err;
+    };
+    if (const auto error = ask(RD_KAFKA_OFFSET_BEGINNING, edges.oldest)) return error;
+    return ask(RD_KAFKA_OFFSET_END, edges.end);
 }
 
 Record RecordFinder::find(std::int32_t partition, std::int64_t offset, const PatientClient& client) const {

@@ -50,8 +50,12 @@ std::optional<RecordReader::Input> RecordReader::read(const rd_kafka_message_t& 
     if (is_tombstone && options_.skips_tombstones) return std::nullopt;
     if (is_tombstone && !options_.tombstone.empty()) return Input{process_for(record), true, "{}"};
     Input input{process_for(record)};
-    input.body = body_in(record);
-    if (!options_.time_field.empty()) input.body = with_time(input.body, record);
+    try {
+        input.body = body_in(record);
+        if (!options_.time_field.empty()) input.body = with_time(input.body, record);
+    } catch (const JsonError& error) {
+        input.why_refused = error.what();
+    }
     return input;
 }
 
@@ -72,6 +76,9 @@ std::string RecordReader::process_for(const rd_kafka_message_t& record) {
 
 // Kafka Connect wraps a key of one column in a record.
 std::string RecordReader::key_in(const avro::Framed& framed) {
+    // No process can be told to pass it over, and another bridge may find the schema.
+    if (decoder_for(framed.schema_id) == nullptr)
+        throw JsonError(fmt::format("perhaps: the registry has no Avro schema {} for its key", framed.schema_id));
     const std::string json = decode(framed, "key");
     schema::JsonReader reader(json);
     std::vector<std::string> parts;

@@ -17,12 +17,13 @@ public:
     struct Input {
         std::string to;
         bool is_tombstone = false;
-        std::string_view body;  // JSON, or empty. It lasts as long as the record, or until `forget_bodies`.
+        std::string_view body;    // JSON, or empty. It lasts as long as the record, or until `forget_bodies`.
+        std::string why_refused;  // Empty unless it is bad.
     };
 
     RecordReader(const InOptions& options, PatientClient& client) : options_(options), client_(client) {}
 
-    // Empty for a tombstone that is to be skipped. Throws schema::JsonError with the reason if the record is bad.
+    // Empty for a tombstone that is to be skipped. Throws schema::JsonError if its key names no process.
     std::optional<Input> read(const rd_kafka_message_t& record);
     void forget_bodies();
     [[nodiscard]] std::size_t bytes_of_bodies() const { return bytes_of_bodies_; }

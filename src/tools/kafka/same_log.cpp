@@ -9,12 +9,14 @@
 namespace tandem::kafka {
 namespace {
 
-constexpr std::string_view landmark_kind = "seen";  // A record's offset plus one, and below that its digest.
-constexpr std::string_view epoch_kind = "epoch";    // Plus one.
+constexpr std::string_view landmark_kind = "seen";    // A record's offset plus one, and below that its digest.
+constexpr std::string_view epoch_kind = "epoch";      // Plus one. That leader has had every record that was sent.
+constexpr std::string_view expired_kind = "expired";  // Kafka has deleted the offsets below this, and lost none first.
 constexpr std::string_view passed_kind = "passed";
 constexpr unsigned digest_bits = 20;
 // Without a topic's id, only the landmark shows that it has been made anew, which takes at least so long.
 constexpr Duration shortest_lull = std::chrono::seconds(1);
+constexpr Duration time_between_idle_looks = std::chrono::seconds(5);
 
 std::uint64_t landmark_at(const rd_kafka_message_t& record) {
     const auto time = static_cast<std::uint64_t>(rd_kafka_message_timestamp(&record, nullptr));
@@ -33,6 +35,11 @@ std::int32_t epoch_of(const Record& record) {
 }
 
 }  // namespace
+
+void accept_gap(const InOptions& options, const std::string& gap) {
+    if (!options.accepts_gap) throw std::runtime_error(gap + ". To go on without them, give --accept-gap");
+    log("{}. Going on without them.", gap);
+}
 
 void SameTopic::check(Duration good_for, PatientClient& client) {
     const Instant good_from = steady_now() - good_for;
@@ -61,7 +68,15 @@ SameLog::SameLog(const InOptions& options, std::int32_t partition, const RecordF
       finder_(finder),
       client_(client),
       marks_(options, partition, client),
-      epoch_(static_cast<std::int64_t>(marks_.read(epoch_kind)) - 1) {}
+      epoch_(read_epoch()) {}
+
+std::int32_t SameLog::read_epoch() {
+    return static_cast<std::int32_t>(read_highest(client_, marks_.producer(epoch_kind))) - 1;
+}
+
+void SameLog::raise_epoch(std::int32_t epoch) {
+    raise_position(client_, marks_.producer(epoch_kind), 0, static_cast<std::uint64_t>(epoch) + 1);
+}
 
 std::uint64_t SameLog::read_landmark() {
     return std::max(marks_.read(landmark_kind), read_highest(client_, marks_.producer(landmark_kind)));
@@ -75,15 +90,48 @@ void SameLog::stop(std::int64_t offset, std::string_view finding) const {
 }
 
 void SameLog::check() {
+    // In this order, or another bridge's latest records would seem to lack their landmark, or to lie past the end.
+    const std::uint64_t furthest = read_position_and_timeline(client_, producer_of(options_, partition_)).furthest;
     const std::uint64_t landmark = read_landmark();
-    if (landmark == 0) return;
-    const std::int64_t offset = offset_of_landmark(landmark);
-    const auto [oldest, end] = finder_.offsets_of(partition_, client_);
-    if (offset < oldest) return;
-    const Record found = offset < end ? finder_.find(partition_, offset, client_) : nullptr;
+    const std::int32_t epoch = read_epoch();
+    const std::int64_t offset = std::max(offset_of_landmark(landmark), static_cast<std::int64_t>(furthest) - 1);
+    checked_ = finder_.edges_of(partition_, client_);
+    if (offset < 0) return;
+    if (offset < checked_.oldest.offset) {
+        check_expired(offset, epoch, checked_.oldest);
+    } else {
+        check_kept(offset, landmark, epoch, checked_.end.offset);
+    }
+    if (checked_.end.epoch > epoch) raise_epoch(checked_.end.epoch);
+}
+
+void SameLog::check_while_idle() {
+    if (steady_now() - std::max(sent_at_, looked_at_) < time_between_idle_looks) return;
+    LogEdges edges;
+    const bool is_answered = finder_.ask_for_edges(partition_, edges) == RD_KAFKA_RESP_ERR_NO_ERROR;
+    if (is_answered && (edges.oldest.offset != checked_.oldest.offset || edges.end.epoch != checked_.end.epoch))
+        check();
+    looked_at_ = steady_now();
+}
+
+// Kafka forgets the epochs of what it has deleted, so it cannot say at which offset a later leader began.
+void SameLog::check_expired(std::int64_t offset, std::int32_t epoch, LogEdge oldest) {
+    if (std::cmp_greater(marks_.read(expired_kind), offset)) return;
+    if (epoch >= 0 && oldest.epoch > epoch) {
+        accept_gap(options_,
+                   fmt::format("Partition {} of {} has had a new leader, and has deleted the offsets up to {}, both "
+                               "since a bridge last looked. If that leader lacked the last records, others have had "
+                               "their offsets and are gone unread",
+                               partition_, options_.topic, oldest.offset - 1));
+    }
+    marks_.raise(expired_kind, static_cast<std::uint64_t>(oldest.offset));
+}
+
+void SameLog::check_kept(std::int64_t offset, std::uint64_t landmark, std::int32_t epoch, std::int64_t end) const {
+    const bool has_digest = offset == offset_of_landmark(landmark);
+    const Record found = has_digest && offset < end ? finder_.find(partition_, offset, client_) : nullptr;
     if (found && landmark_at(*found) == landmark) return;
     // The epoch tells a record that was compacted away from one that was lost, and where the loss begins.
-    const auto epoch = static_cast<std::int32_t>(marks_.read(epoch_kind)) - 1;
     const std::string loss = epoch < 0 ? "" : finder_.explain_truncation(partition_, offset + 1, epoch, client_);
     const std::string aside = loss.empty() ? "" : fmt::format(" ({})", loss);
     if (found) stop(offset, "Kafka has another record at that offset" + aside);
@@ -96,15 +144,17 @@ void SameLog::check() {
     }
 }
 
-std::span<const Record> SameLog::prepare_to_send(std::span<const Record> records, bool has_topic_id) {
+std::span<const Record> SameLog::prepare_to_send(std::span<const Record> records, bool has_topic_id,
+                                                 bool has_position) {
     const std::int32_t epoch = epoch_of(records.front());
     records = {records.begin(),
                std::ranges::find_if(records, [&](const Record& record) { return epoch_of(record) != epoch; })};
     // Only a new leader can lack what an earlier one has given out.
     if (epoch != epoch_ || (!has_topic_id && steady_now() - sent_at_ >= shortest_lull)) check();
-    if (epoch > epoch_) marks_.raise(epoch_kind, static_cast<std::uint64_t>(epoch) + 1);
+    if (epoch > epoch_) raise_epoch(epoch);
     epoch_ = epoch;
     marks_.raise(landmark_kind, landmark_ = landmark_at(*records.back()));
+    if (!has_position) hand_over();  // Until then the shards do not note how far its numbers have come.
     sent_at_ = steady_now();
     return records;
 }

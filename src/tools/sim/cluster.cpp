@@ -162,6 +162,16 @@ void Cluster::pause(BoxId box, Duration length) {
     hosts_[box]->freeze_until(world_.now() + length);
 }
 
+void Cluster::replace_connection(Endpoint one, Endpoint other, Duration stuck_for) {
+    world_.trace("a link of b{} and b{} is stuck for {:.3f} s", one.box, other.box, seconds(stuck_for));
+    network_.lose_until(one, other, world_.now() + stuck_for);
+    for (const auto& [end, peer] : {std::pair(one, other), std::pair(other, one)}) {
+        world_.after(stuck_for, [this, end, peer] {
+            if (hosts_[end.box] != nullptr) hosts_[end.box]->lane(end.lane).on_connection_lost(peer);
+        });
+    }
+}
+
 void Cluster::set_disk_stuck(BoxId box, bool stuck) {
     if (hosts_[box] == nullptr) return;
     world_.trace("b{}'s disk {}", box, stuck ? "sticks" : "works again");

@@ -49,6 +49,8 @@ public:
     void power_off(BoxId box);  // Silently.
     void start(BoxId box);      // With whatever `machine(box).disk` then holds.
     void pause(BoxId box, Duration length);
+    // The connection between two lanes is stuck for so long, and a new one then takes its place.
+    void replace_connection(Endpoint one, Endpoint other, Duration stuck_for);
     void set_disk_stuck(BoxId box, bool stuck);
     // Between these boxes and all the others, both ways.
     void partition(const std::vector<BoxId>& side);

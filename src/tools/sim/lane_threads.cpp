@@ -10,7 +10,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration stuck_node = 2s;
 constexpr Duration node_watch_interval = 250ms;
-constexpr std::uint64_t request_ids = std::uint64_t{1} << 35U;
 
 std::string take_all(Buffer& buffer) {
     std::string bytes(buffer.view());
@@ -45,7 +44,7 @@ GatewayThread::GatewayThread(const Site& site, LaneThread& lane, LaneId id)
     : Thread(site.world),
       site_(site),
       lane_(lane),
-      dispatcher_(site.options.shards, site.world.random().below(request_ids)) {
+      dispatcher_(site.options.shards, first_request_id(site.world.random().bits())) {
     dispatcher_.service_callers().start({site.box, id}, outside_);
 }
 
@@ -170,6 +169,11 @@ void LaneThread::adopt(const MapPtr& map) {
         lane_.on_map(map);
         gateway_.post_soon([this, map] { gateway_.dispatcher().set_map(map); });
     });
+}
+
+void LaneThread::on_connection_lost(Endpoint peer) {
+    gateway_.on_link_broke(peer.box);
+    post_soon([this, peer] { lane_.on_connection_lost(peer); });
 }
 
 void LaneThread::take_from_gateway(std::string frames) {

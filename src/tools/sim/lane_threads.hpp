@@ -119,6 +119,7 @@ public:
 
     void deliver(Packet packet, Instant at);
     void adopt(const MapPtr& map);
+    void on_connection_lost(Endpoint peer);
     void on_pong(BoxId from, Instant stamp) { answered_pings_[from] = std::max(answered_pings_[from], stamp); }
     void take_from_gateway(std::string frames);
     void take_from_node(const NodeThread& node, std::string frames);

@@ -25,9 +25,16 @@ void Network::send(Packet packet) {
     if (packet.service == Service::log) senders_to_[packet.to.box].insert(packet.from.box);
     if (packet.service == Service::control) control_bytes_[packet.from.box] += packet.bytes.size();
     bytes_to_[{packet.to.box, packet.service}] += packet.bytes.size();
+    const auto losing = losing_until_.find(link_of(packet));
+    if (losing != losing_until_.end() && world_.now() < losing->second) return;
     const auto cut = cuts_.find({packet.from.box, packet.to.box});
     if (cut == cuts_.end()) return carry(std::move(packet));
     cut->second.push_back(std::move(packet));
+}
+
+void Network::lose_until(Endpoint one, Endpoint other, Instant end) {
+    losing_until_[link_of({one, other, Service::log})] = end;
+    losing_until_[link_of({other, one, Service::log})] = end;
 }
 
 Weather Network::weather_between(BoxId one, BoxId other) const {

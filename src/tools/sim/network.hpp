@@ -59,6 +59,8 @@ public:
     void set_weather(BoxId box, Weather weather);
     // Nothing that is sent to or by the box from now on arrives before `end`.
     void hold_until(BoxId box, Instant end) { held_until_[box] = end; }
+    // What two lanes send each other for the log until then is lost. Their boxes' other links go on working.
+    void lose_until(Endpoint one, Endpoint other, Instant end);
     [[nodiscard]] bool connected(BoxId one, BoxId other) const { return passes(one, other) && passes(other, one); }
     [[nodiscard]] bool passes(BoxId from, BoxId to) const { return !cuts_.contains({from, to}); }
     // Whether more waits on that link than it should be given.
@@ -94,6 +96,7 @@ private:
     std::map<std::uint64_t, std::pair<BoxId, BoxId>> jams_;  // By link.
     boost::unordered_flat_map<std::uint64_t, Instant> last_arrival_;
     boost::unordered_flat_map<std::uint64_t, Instant> resending_until_;
+    boost::unordered_flat_map<std::uint64_t, Instant> losing_until_;
     boost::unordered_flat_map<BoxId, std::uint64_t> control_bytes_;
     boost::unordered_flat_map<std::pair<BoxId, Service>, std::uint64_t> bytes_to_;
     boost::unordered_flat_map<BoxId, std::uint64_t> packets_;

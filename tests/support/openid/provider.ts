@@ -14,7 +14,8 @@ interface Key {
     shown: KeyObject;
 }
 
-type Provider = new (issuer: string, configuration: object) => { callback(): RequestListener };
+type Middleware = (context: { path: string; body?: { id_token?: string } }, next: () => Promise<void>) => Promise<void>;
+type Provider = new (issuer: string, settings: object) => { callback(): RequestListener; use(step: Middleware): void };
 
 const [library = "", port = "", ...origins] = process.argv.slice(2);
 const { default: Provider } = (await import(library)) as { default: Provider };
@@ -33,6 +34,7 @@ function makeKey(alg = "RS256", kid: string = randomUUID()): Key {
 /** The first signs. */
 let keys = [makeKey()];
 const strangersKey = makeKey();
+let omitsIdTokens = false;
 
 /** Someone who signs in as "ann+ops+all" is ann, in the groups ops and all. */
 function claimsOf(account: string): object {
@@ -49,7 +51,7 @@ function configure(): RequestListener {
         redirect_uris: ["http://127.0.0.1/callback", ...origins.map((origin) => `${origin}/`)],
         id_token_signed_response_alg: keys[0]?.alg,
     };
-    return new Provider(issuer, {
+    const provider = new Provider(issuer, {
         clients: [client],
         jwks: { keys: keys.map(({ kid, alg, secret }) => ({ ...secret.export({ format: "jwk" }), kid, alg })) },
         claims: { profile: ["preferred_username"], groups: ["groups"] },
@@ -61,7 +63,12 @@ function configure(): RequestListener {
         issueRefreshToken: () => true,
         rotateRefreshToken: true,
         ttl: { IdToken: () => lifeSeconds },
-    }).callback();
+    });
+    provider.use(async (context, next) => {
+        await next();
+        if (omitsIdTokens && context.path === "/token") delete context.body?.id_token;
+    });
+    return provider.callback();
 }
 
 let serve = configure();
@@ -82,6 +89,7 @@ interface Order {
     header?: object;
     claims?: object;
     forged?: boolean;
+    omits?: boolean;
 }
 
 function signatureOf(signed: string, alg: string, key: Key): Buffer {
@@ -109,6 +117,7 @@ const orders: Record<string, ((order: Order) => unknown) | undefined> = {
     "/browse": ({ url = "", account = "" }) => browse(url, account),
     "/mint": mint,
     "/life": ({ seconds = 0 }) => (lifeSeconds = seconds),
+    "/id-tokens": ({ omits = false }) => (omitsIdTokens = omits),
     "/counts": () => ({ keyFetches }),
     "/rotate": ({ alg, kid, keeps }) => {
         keys = [makeKey(alg, kid), ...(keeps ? keys : [])];

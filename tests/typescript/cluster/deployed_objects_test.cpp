@@ -134,20 +134,55 @@ TEST(WaitingHandler, KeepsADeployFromDroppingTheOnlyPlaceOfItsObject) {
     deploy_shop_version(cluster, later, "Shop.done");
 }
 
-TEST(KnownBugNarrowerPlace, LosesADroppedFieldThoughASecondDeployDropsTheWiderPlace) {
+// Its order lies in `heads`, whose type has only the id, and in whichever `stores` it has.
+ShopVersion shop_with_heads(const std::string& field, const std::vector<std::string>& stores,
+                            const std::string& check) {
+    ShopVersion shop{"interface Order { id: string; " + field + " }", "heads = new Store<Int, { id: string }>();",
+                     "const it = { id: 'a', card: '4111' }; this.heads.set(1, it);", check};
+    for (const std::string& store : stores) {
+        shop.members += store + " = new Store<Int, Order>();";
+        shop.prepare += "this." + store + ".set(1, it);";
+    }
+    return shop;
+}
+
+constexpr const char* head_lacks_card = "!('card' in this.heads.get(1)!)";
+
+// The second deploy drops the card, and the third would drop the only copy that shows this. `way_out` runs between.
+void expect_wider_place_to_stay_until(const std::string& way_out) {
     const TempFolder folder;
-    const auto shop = [](const std::string& field, const std::string& orders, const std::string& prepare) {
-        return ShopVersion{"interface Order { id: string; " + field + " }",
-                           "heads = new Store<Int, { id: string }>();" + orders, prepare,
-                           "!('card' in this.heads.get(1)!)"};
-    };
-    const std::string orders = "orders = new Store<Int, Order>();";
-    const std::string prepare = "const it = { id: 'a', card: '4111' }; this.orders.set(1, it); this.heads.set(1, it);";
-    TestCluster cluster(
-        {.module = build_shop_version(folder, "first", shop("card: string", orders, prepare)), .boxes = 3});
+    const auto first = build_shop_version(folder, "first", shop_with_heads("card: string", {"orders"}, "true"));
+    TestCluster cluster({.module = first, .boxes = 3});
     cluster.send("shop/1", "Prepare", "{}");
-    deploy_shop_version(cluster, build_shop_version(folder, "second", shop("", orders, "")), "Order.card");
-    deploy_shop_version(cluster, build_shop_version(folder, "third", shop("", "", "")), "Shop.orders");
+    ShopVersion second = shop_with_heads("", {"orders"}, "true");
+    second.prepare = way_out;
+    deploy_shop_version(cluster, build_shop_version(folder, "second", second), "Order.card");
+    const auto third = build_shop_version(folder, "third", shop_with_heads("", {}, head_lacks_card));
+    EXPECT_THAT(cluster.tandem({"deploy", third, "--drop", "Shop.orders"}), fails_with("a narrower type"));
+    cluster.send("shop/1", "Prepare", "{}");
+    deploy_shop_version(cluster, third, "Shop.orders");
+    cluster.send("shop/1", "Check", "{}");
+    EXPECT_THAT(cluster.tandem({"inspect", "shop/1"}), prints("yes"));
+}
+
+TEST(NarrowerPlace, KeepsASecondDeployFromDroppingTheWiderPlaceUntilThatIsEmptied) {
+    expect_wider_place_to_stay_until("this.orders.clear();");
+}
+
+TEST(NarrowerPlace, KeepsASecondDeployFromDroppingTheWiderPlaceUntilItIsRead) {
+    expect_wider_place_to_stay_until("this.heads.get(1);");
+}
+
+TEST(NarrowerPlace, LetsASecondDeployDropOneOfTwoWiderPlaces) {
+    const TempFolder folder;
+    const auto version = [&](const std::string& name, const std::string& field,
+                             const std::vector<std::string>& stores) {
+        return build_shop_version(folder, name, shop_with_heads(field, stores, head_lacks_card));
+    };
+    TestCluster cluster({.module = version("first", "card: string", {"orders", "open"}), .boxes = 3});
+    cluster.send("shop/1", "Prepare", "{}");
+    deploy_shop_version(cluster, version("second", "", {"orders", "open"}), "Order.card");
+    deploy_shop_version(cluster, version("third", "", {"orders"}), "Shop.open");
     cluster.send("shop/1", "Check", "{}");
     EXPECT_THAT(cluster.tandem({"inspect", "shop/1"}), prints("yes"));
 }

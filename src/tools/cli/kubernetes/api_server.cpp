@@ -4,6 +4,7 @@
 
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/json.hpp>
+#include <thread>
 
 #include "io/config/text_file.hpp"
 #include "tools/cli/kubernetes/manifests.hpp"
@@ -15,6 +16,8 @@ namespace {
 namespace json = boost::json;
 
 constexpr std::chrono::seconds api_patience{10};
+// A server that is starting, or a token that is being replaced, gives the same refusal as an account that is deleted.
+constexpr std::chrono::seconds longest_passing_refusal{30};
 constexpr unsigned unauthorized = 401;
 constexpr unsigned forbidden = 403;
 constexpr unsigned not_found = 404;
@@ -57,20 +60,27 @@ std::string ApiServer::zone_of(const std::string& node) const {
 }
 
 std::size_t ApiServer::replicas() const {
-    const rest::Response scale =
-        call({.target = fmt::format("/apis/apps/v1/namespaces/{}/statefulsets/{}/scale", namespace_, stateful_set)});
-    if (scale.status == unauthorized || scale.status == forbidden || scale.status == not_found) return 0;
-    return count_at(field(granted(scale), "spec"), "replicas");
+    const rest::Request request{
+        .target = fmt::format("/apis/apps/v1/namespaces/{}/statefulsets/{}/scale", namespace_, stateful_set)};
+    for (const Instant began = steady_now();; std::this_thread::sleep_for(std::chrono::seconds(1))) {
+        const rest::Response scale = call(request);
+        if (scale.status == not_found) return 0;
+        if (scale.status != unauthorized && scale.status != forbidden)
+            return count_at(field(granted(scale), "spec"), "replicas");
+        if (steady_now() - began >= longest_passing_refusal) return 0;
+    }
 }
 
-json::object ApiServer::merge_into_config_map(const std::string& name, const json::object& data) const {
+ConfigMap ApiServer::merge_into_config_map(const std::string& name, const ConfigMap& change) const {
     const auto patch = [&](const char* type, const json::object& body) {
         return call({"PATCH",
                      fmt::format("/api/v1/namespaces/{}/configmaps/{}?fieldManager=tandem", namespace_, name),
                      json::serialize(body),
                      {{"Content-Type", fmt::format("application/{}", type)}}});
     };
-    const auto merge = [&] { return patch("merge-patch+json", {{"data", data}}); };
+    json::object changed{{"data", change.data}};
+    if (!change.version.empty()) changed["metadata"] = json::object{{"resourceVersion", change.version}};
+    const auto merge = [&] { return patch("merge-patch+json", changed); };
     rest::Response merged = merge();
     if (merged.status == not_found) {
         // Unlike a POST, this can be allowed for one name alone.
@@ -79,7 +89,8 @@ json::object ApiServer::merge_into_config_map(const std::string& name, const jso
         merged = merge();
     }
     const json::value whole = granted(merged);
-    return field(whole, "data").is_object() ? whole.at("data").as_object() : json::object();
+    return {text_at(field(whole, "metadata"), "resourceVersion"),
+            field(whole, "data").is_object() ? whole.at("data").as_object() : json::object()};
 }
 
 }  // namespace tandem::cli::kubernetes

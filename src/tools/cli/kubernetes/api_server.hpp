@@ -8,6 +8,11 @@
 
 namespace tandem::cli::kubernetes {
 
+struct ConfigMap {
+    std::string version;
+    boost::json::object data;
+};
+
 // Each call throws std::runtime_error if the server refuses or does not answer.
 class ApiServer {
 public:
@@ -18,11 +23,11 @@ public:
 
     // Empty if the node names none.
     [[nodiscard]] std::string zone_of(const std::string& node) const;
-    // Zero once the set, or the right to ask, has been deleted.
+    // Zero once the set, or the right to ask, has been deleted. It waits to see that a refusal lasts.
     [[nodiscard]] std::size_t replicas() const;
-    // Sets those keys and leaves the others, makes the ConfigMap if need be, and returns all that it then has.
-    [[nodiscard]] boost::json::object merge_into_config_map(const std::string& name,
-                                                            const boost::json::object& data) const;
+    // Sets those keys and leaves the others, makes the ConfigMap if need be, and returns all that it then has. If the
+    // change names a version, the server refuses it unless that is still the latest.
+    [[nodiscard]] ConfigMap merge_into_config_map(const std::string& name, const ConfigMap& change) const;
 
 private:
     [[nodiscard]] rest::Response call(const rest::Request& request) const;

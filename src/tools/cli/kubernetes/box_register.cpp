@@ -28,7 +28,7 @@ BoxRegister::BoxRegister(const ApiServer& api, std::uint64_t cluster_id) : api_(
 }
 
 void BoxRegister::write(const json::object& facts) {
-    facts_ = api_.merge_into_config_map(name_, facts);
+    facts_ = api_.merge_into_config_map(name_, {.data = facts}).data;
 }
 
 // Other founders may have started with the zone that it first had.

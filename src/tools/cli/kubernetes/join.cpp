@@ -11,6 +11,7 @@
 #include "tools/cli/kubernetes/manifests.hpp"
 #include "tools/cli/kubernetes/pod.hpp"
 #include "tools/cli/kubernetes/pod_commands.hpp"
+#include "tools/cli/kubernetes/restart_turn.hpp"
 #include "tools/cli/terminal.hpp"
 #include "tools/launch/installation.hpp"
 
@@ -76,6 +77,7 @@ public:
             if (ordinal_ < config_.founders) known.note_founder(static_cast<BoxId>(ordinal_), box_);
             take_number(known, silence);
             take_folder(known);
+            RestartTurn(api_, config_.cluster_id, box_.name).give_back();
         });
         config_.keys = issue_keys(authority_, box_, config_.self, config_.names);
         config_.keys.ca = read_text_file(paths_.authority / "trusted.pem");

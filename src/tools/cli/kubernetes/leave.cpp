@@ -7,6 +7,7 @@
 #include "tools/cli/kubernetes/manifests.hpp"
 #include "tools/cli/kubernetes/pod.hpp"
 #include "tools/cli/kubernetes/pod_commands.hpp"
+#include "tools/cli/kubernetes/restart_turn.hpp"
 #include "tools/cli/terminal.hpp"
 
 namespace tandem::cli::kubernetes {
@@ -52,13 +53,20 @@ public:
         if (is_scaled_away(name(), replicas)) return drain_and_retire();
         const Readiness own = ask_own_box(config_);
         if (own.is_serving) last_served_ = steady_now();
-        if (own.is_safe || steady_now() - last_served_ > idle_box_patience) return;
+        if (own.is_safe) return claim_restart();
+        if (steady_now() - last_served_ > idle_box_patience) return;
         if (own.is_serving) retire_abandoned_boxes();
         throw std::runtime_error(own.objection);
     }
 
 private:
     [[nodiscard]] const std::string& name() const { return config_.boxes[config_.self].name; }
+
+    // Another pod may have had a whole turn since this one asked.
+    void claim_restart() {
+        turn_.take();
+        if (const Readiness own = ask_own_box(config_); !own.is_safe) throw std::runtime_error(own.objection);
+    }
 
     void drain_and_retire() const {
         Session session = impatient_session(options_);
@@ -90,6 +98,7 @@ private:
     const ApiServer api_;
     BoxConfig config_;
     SessionOptions options_;
+    RestartTurn turn_{api_, config_.cluster_id, name()};
     Instant last_served_ = steady_now();
 };
 

@@ -142,11 +142,16 @@ PersonsTokens KeptSignIn::renewed_if_due() const {
     auto [place, tokens] = read_sign_in(file_);
     if (wall_milliseconds() < tokens.due_ms) return tokens;
     try {
-        const std::string refresh_token = tokens.refresh_token;
-        if (refresh_token.empty()) throw std::runtime_error("the provider gave no refresh token");
-        const gateway::Form form{{"grant_type", "refresh_token"}, {"refresh_token", refresh_token}};
-        tokens = PersonsTokens::of(granted(place.post("token_endpoint", form)), place);
-        if (tokens.refresh_token.empty()) tokens.refresh_token = refresh_token;
+        if (tokens.refresh_token.empty()) throw std::runtime_error("the provider gave no refresh token");
+        const gateway::Form form{{"grant_type", "refresh_token"}, {"refresh_token", tokens.refresh_token}};
+        json::object answer = granted(place.post("token_endpoint", form));
+        // The provider has retired the former one, even if this answer has no token for the cluster.
+        if (std::string next = text_member(answer, "refresh_token"); !next.empty()) {
+            tokens.refresh_token = std::move(next);
+            write_sign_in(file_, place, tokens);
+        }
+        answer["refresh_token"] = tokens.refresh_token;
+        tokens = PersonsTokens::of(answer, place);
     } catch (const std::runtime_error& failure) {
         if (wall_milliseconds() >= tokens.expires_ms) {
             throw std::runtime_error(fmt::format(

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <cmath>
 #include <map>
+#include <set>
 
 #include "module/schema/calendar.hpp"
 #include "module/schema/enums.hpp"
@@ -52,7 +54,7 @@ class SchemaWriter {
 public:
     explicit SchemaWriter(const Schema& module) : module_(module) {}
 
-    // A type with no name of its own is named after its field, which stays the same from module to module.
+    // A type with no name of its own is named anew after each field, which stays the same from module to module.
     std::string of(TypeId id, const std::string& field) {
         const Type& type = module_.type(id);
         if (module_.enum_of(id) != nullptr || type.kind == Kind::text) return R"("string")";
@@ -83,11 +85,11 @@ private:
 
     // For a struct, a tuple, a map's entry, or a variant, of which one field is not null.
     std::string of_record(TypeId id, const std::string& field) {
-        if (names_.contains(id)) return '"' + names_[id] + '"';
+        if (struct_names_.contains(id)) return '"' + struct_names_[id] + '"';
         const Type& type = module_.type(id);
         std::string name = avro_name(type.kind == Kind::structure ? type.name : field);
-        while (std::ranges::any_of(names_, [&](const auto& known) { return known.second == name; })) name += '_';
-        names_[id] = name;
+        while (!names_.insert(name).second) name += '_';
+        if (type.kind == Kind::structure) struct_names_[id] = name;
         std::vector<std::string> fields;
         for (const description::Part& part : type.parts) {
             if (schema::is_notes(module_, part)) continue;
@@ -121,7 +123,8 @@ private:
     }
 
     const Schema& module_;
-    std::map<TypeId, std::string> names_;
+    std::set<std::string> names_;
+    std::map<TypeId, std::string> struct_names_;
 };
 
 class ValueWriter {
@@ -139,7 +142,7 @@ public:
                                       : avro_value_set_long(&value, number<std::int64_t>()));
         }
         if (type.kind == Kind::floating) {
-            return check(type.size == sizeof(float) ? avro_value_set_float(&value, number<float>())
+            return check(type.size == sizeof(float) ? avro_value_set_float(&value, exact_float())
                                                     : avro_value_set_double(&value, number<double>()));
         }
         if (type.kind == Kind::optional) return write_nullable(id, value);
@@ -170,6 +173,15 @@ private:
         const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
         if (error != std::errc{} || end != text.end()) throw BadValue(fmt::format("its field cannot hold {}", text));
         return value;
+    }
+
+    // A float comes with its fewest digits, so more of them are a double's.
+    float exact_float() {
+        const auto wide = number<double>();
+        const auto narrow = static_cast<float>(wide);
+        if (std::isfinite(wide) && std::strtod(fmt::format("{}", narrow).c_str(), nullptr) != wide && narrow != wide)
+            throw BadValue(fmt::format("its field cannot hold {}", wide));
+        return narrow;
     }
 
     std::string enumerator(const schema::Enum& named) {
