@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(Tandem VERSION 0.7.0 LANGUAGES CXX)
+project(Tandem VERSION 0.7.1 LANGUAGES CXX)
 
 include(cmake/Toolchain.cmake)
 include(cmake/Unity.cmake)

@@ -24,8 +24,8 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/clients/java DESTINATION share/tandem RE
 install(FILES copyright DESTINATION share/doc/tandem)
 install(FILES lintian-overrides DESTINATION share/lintian/overrides RENAME tandem)
 
-# `tandem migrate` runs the previous release. The build folder has a link to it, and so serves as an installation too.
-set(previous ${PROJECT_SOURCE_DIR}/tests/upgrade/previous)
+# `tandem migrate` runs an earlier release. The build folder has a link to it, and so serves as an installation too.
+set(previous ${CMAKE_CURRENT_SOURCE_DIR}/migrating-release)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${previous})
 file(STRINGS ${previous} commit LIMIT_COUNT 1)
 set(previous_program ${PROJECT_SOURCE_DIR}/build-previous/${commit}/tandem)

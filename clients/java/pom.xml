@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>tandem</groupId>
   <artifactId>tandem-client</artifactId>
-  <version>0.7.0</version>
+  <version>0.7.1</version>
   <name>Tandem client</name>
   <description>Each input is applied once and each record is seen once, whichever boxes fail.</description>
 

@@ -152,6 +152,8 @@ class Gate:
             built = [threads.submit(self.build_and_test, build) for build in self.options.builds]
             if not self.options.no_clusters and not self.options.no_build and (ROOT / ".git").exists():
                 built.append(threads.submit(self.run_phase, "previous release", "tests/upgrade/build-previous"))
+                built.append(threads.submit(self.run_phase, "migrating release", "tests/upgrade/build-previous",
+                                            "--only-program"))
             if self.options.lint:
                 # No test waits for the linters, so they fill the slots that the end of a build leaves free.
                 self.run_phase("lint", "TANDEM_YIELDS=1", "scripts/lint")

@@ -23,8 +23,6 @@ constexpr Protocol brief_pages = protocol_of_0_7;       // A reader can ask for 
 constexpr Protocol queries = protocol_of_0_7;           // A cut can be opened for a query.
 constexpr Protocol placed_keys = protocol_of_0_7;       // An input's idempotency key follows its process in a split.
 constexpr Protocol buried_names = protocol_of_0_7;      // A broadcast is not for the names that have ended.
-constexpr Protocol furthest_numbers = protocol_of_0_7;  // A shard knows how far past its position a producer has sent.
-constexpr Protocol levelled_copies = protocol_of_0_7;   // After the upgrade, copies compare their whole states.
 
 // What boxes send and store.
 constexpr Protocol compact_entries = protocol_of_0_7;    // An entry's events have their compact form.
@@ -39,6 +37,5 @@ constexpr Protocol token_shares = protocol_of_0_7;       // Tokens have prioriti
 constexpr Protocol sign_on = protocol_of_0_7;            // The map may name a provider of signed tokens.
 constexpr Protocol mended_copies = protocol_of_0_7;      // A copy is mended from a peer, in place of a load.
 constexpr Protocol awaited_copies = protocol_of_0_7;     // A primary says when acknowledgements wait for a copy.
-constexpr Protocol renewals = protocol_of_0_7;           // A primary goes on committing while it claims its next term.
 
 }  // namespace tandem::since

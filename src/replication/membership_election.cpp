@@ -1,6 +1,6 @@
 // How a member votes, claims the lead of its shard, and gives the lead up.
 #include "base/planted.hpp"
-#include "base/protocol_11.hpp"
+#include "base/protocol_12.hpp"
 #include "base/rare.hpp"
 #include "replication/election/succession.hpp"
 #include "replication/membership.hpp"

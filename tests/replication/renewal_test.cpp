@@ -1,7 +1,7 @@
 // A primary's term goes on committing while it claims the next, and that lifts no promise to a rival.
 #include <gmock/gmock.h>
 
-#include "base/protocol_11.hpp"
+#include "base/protocol_12.hpp"
 #include "replication/stepped_shard.hpp"
 
 namespace tandem::stepped {

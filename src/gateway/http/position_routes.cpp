@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "base/protocol_11.hpp"
+#include "base/protocol_12.hpp"
 #include "cluster/map/branching.hpp"
 #include "gateway/dispatch/commands.hpp"
 #include "gateway/dispatch/fan_out.hpp"

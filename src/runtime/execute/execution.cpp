@@ -4,6 +4,7 @@
 
 #include "base/bounded_time.hpp"
 #include "base/protocol_11.hpp"
+#include "base/protocol_12.hpp"
 #include "protocol/plain_ids.hpp"
 #include "runtime/consume/branches.hpp"
 #include "runtime/cut/restore.hpp"

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/protocol_11.hpp"
+#include "base/protocol_12.hpp"
 #include "protocol/sender_limits.hpp"
 #include "runtime/consume/branches.hpp"
 

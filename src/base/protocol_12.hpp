@@ -1,0 +1,22 @@
+// Every difference between protocols 11 and 12 has a name here, and code tests it as `protocol >= since::NAME`.
+// The release that drops protocol 11 deletes each name together with the other side of its branches.
+#pragma once
+
+#include "base/version.hpp"
+
+namespace tandem::since {
+
+// What a replay yields.
+
+// A shard knows how far past its position a producer has sent.
+constexpr Protocol furthest_numbers = protocol_of_0_7_1;
+
+// After the upgrade, copies compare their whole states.
+constexpr Protocol levelled_copies = protocol_of_0_7_1;
+
+// What boxes send and store.
+
+// A primary goes on committing while it claims its next term.
+constexpr Protocol renewals = protocol_of_0_7_1;
+
+}  // namespace tandem::since
