@@ -14,7 +14,16 @@ constexpr Protocol furthest_numbers = protocol_of_0_7_1;
 // After the upgrade, copies compare their whole states.
 constexpr Protocol levelled_copies = protocol_of_0_7_1;
 
+// A due timer that waits in the mail keeps its id, so that a restore can make it a timer again.
+constexpr Protocol timers_keep_ids = protocol_of_0_7_1;
+
+// The tables that a recovery gave to a held shard do not make it too used for a restore.
+constexpr Protocol restores_after_recoveries = protocol_of_0_7_1;
+
 // What boxes send and store.
+
+// A process's record says how many of the inputs in its mail are unacknowledged.
+constexpr Protocol saved_queued_inputs = protocol_of_0_7_1;
 
 // A primary goes on committing while it claims its next term.
 constexpr Protocol renewals = protocol_of_0_7_1;

@@ -203,13 +203,23 @@ void Image::write_state(const Process& process, Buffer& out) {
     put_item(out, item::Fields{process.name(), json.view()});
 }
 
+// A unit that pages divide must be alike on all copies, which know the same of its inputs only if that is saved.
+void Image::write_waiting(const Process& process, ByteView state, Buffer& out) {
+    const bool may_be_divided =
+        state.size() + process.ties->mail_bytes > largest_undivided_unit / 2 || !process.ties->unsent.empty();
+    const std::uint64_t inputs = may_be_divided && !process.ties->saves_queued_inputs
+                                     ? process.ties->inputs_in_mail
+                                     : process.ties->acknowledged_inputs();
+    inputs == 0 ? out.append(state) : put_item(out, item::Waiting{process.name(), inputs, state});
+}
+
 void Image::write_scanned(const Process& process, Buffer& out) {
     if (process.name().starts_with(contents_.prefix)) {
         const std::uint64_t waiting =
-            process.ties && shard_.protocol >= since::mail_while_held ? process.ties->acknowledged_inputs() : 0;
+            process.ties && shard_.protocol >= since::mail_while_held ? process.ties->inputs_in_mail : 0;
         Buffer state;
         if (process.instance) write_state(process, waiting == 0 ? out : state);
-        if (waiting != 0) put_item(out, item::Waiting{process.name(), waiting, state.view()});
+        if (waiting != 0) write_waiting(process, state.view(), out);
     }
     if (!process.ties || !contents_.has_letters()) return;
     process.ties->mail.for_each([&](const Event& mail) {

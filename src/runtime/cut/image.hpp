@@ -48,6 +48,7 @@ private:
     void write_tables(Buffer& out) const;
     void write_key(const Key& key, Buffer& out) const;
     void write_scanned(const Process& process, Buffer& out);
+    static void write_waiting(const Process& process, ByteView state, Buffer& out);
     void write_state(const Process& process, Buffer& out);
     void write_letters(ByteView letters, Buffer& out) const;
     void write_mail(const item::Mail& mail, Buffer& out) const;

@@ -4,6 +4,7 @@
 
 #include "base/bounded_time.hpp"
 #include "base/protocol_11.hpp"
+#include "base/protocol_12.hpp"
 #include "protocol/cut_items.hpp"
 #include "protocol/notice.hpp"
 #include "protocol/parcel.hpp"
@@ -243,7 +244,7 @@ private:
             process.timers.rebase_clock_steps(shard_.clock_stepped);
         }
         if (!process.ties) return;
-        if (shard_.protocol >= since::mail_while_held) take_timer_out_of_mail(turn_, process);
+        if (shard_.protocol >= since::timers_keep_ids) take_timer_out_of_mail(turn_, process);
         // The old cluster's back pressure came from its outboxes, which this one does not have.
         process.ties->holds.clear();
         process.ties->feeders.clear();
@@ -312,7 +313,7 @@ schema::Problem check_unused(const ShardState& shard, wire::Fixed64 backup) {
         return "this cluster has been restored from another backup or cut, and takes no second. Restore into a new one";
     if (is_in_a_restore(shard)) return "another backup is being restored into this cluster";
     // A recovery gives the cluster's tables to a shard that it has emptied, and holds that again.
-    const bool has_own_tables = shard.tables && !(shard.hold && shard.protocol >= since::mail_while_held);
+    const bool has_own_tables = shard.tables && !(shard.hold && shard.protocol >= since::restores_after_recoveries);
     if (!shard.was_restored && !has_readers(shard) && !has_own_tables && shard.tallies.empty() &&
         shard.processes.size() == 0)
         return std::nullopt;

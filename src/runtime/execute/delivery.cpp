@@ -1,5 +1,6 @@
 #include "runtime/execute/delivery.hpp"
 
+#include "base/protocol_12.hpp"
 #include "runtime/execute/mail_notes.hpp"
 #include "runtime/execute/replies.hpp"
 #include "runtime/execute/routine.hpp"
@@ -114,7 +115,8 @@ void fire_earliest_timer(Turn& turn, Process& process) {
 }
 
 void keep_earliest_timer(Turn& turn, Process& process) {
-    const std::uint64_t id = process.timers.earliest().value_or(TimerKey{}).id;
+    const std::uint64_t id =
+        turn.shard.protocol >= since::timers_keep_ids ? process.timers.earliest().value_or(TimerKey{}).id : 0;
     const std::string message = take_earliest_timer(turn.shard, process);
     keep_mail(turn, process, {Cause::timer, process.name(), event_of_timer(message), {}, id}, MailEnd::back);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/protocol_11.hpp"
+#include "base/protocol_12.hpp"
 #include "protocol/sender_limits.hpp"
 #include "runtime/all/broadcast_mail.hpp"
 #include "runtime/consume/refusal_queues.hpp"
@@ -430,8 +431,7 @@ private:
         if (process_->ties && turn_.has_old_rules)
             protocol_10::count_input(shard_, *process_, input_.message, had_slow_inputs_);
         if (waits_) [[unlikely]] {
-            Ties& ties = *process_->ties;
-            ties.queued_inputs = std::min(ties.queued_inputs + 1, ties.inputs_in_mail);
+            process_->ties->count_queued_input(shard_.protocol >= since::saved_queued_inputs);
             answer_queued(/*is_repeat=*/false);
         } else {
             acknowledge(answer::Saved{reply});

@@ -11,7 +11,6 @@ namespace tandem::runtime {
 namespace {
 
 constexpr std::size_t most_positions = 10'000;
-constexpr std::size_t entries_for_a_position = 3;  // With its owner and its furthest number.
 
 // They are kept in this order.
 auto key_of_position(const ProducerPosition& position) {
@@ -97,6 +96,8 @@ void serve_position(Turn& turn, Subscriber client, const request::RaiseOwnPositi
     std::vector<ProducerPosition>& positions = turn.shard.positions;
     if (own.timeline != present_branch(turn.shard))
         return turn.answer(client, answer::ProducersPosition{position_in(positions, own.raise.to)});
+    // Beside a position lie its owner and its furthest number.
+    const std::size_t entries_for_a_position = turn.shard.protocol >= since::furthest_numbers ? 3 : 2;
     if (raise_position(turn, client, own.raise, entries_for_a_position * most_positions) &&
         position_in(positions, owner) == 0)
         positions.insert(place_of_position(positions, owner), owner);

@@ -35,9 +35,14 @@ struct TiesAfterMail {
     LogLines log;
 };
 
+struct TiesOfProtocol12 {
+    std::uint64_t queued_inputs = 0;
+    friend bool operator==(const TiesOfProtocol12&, const TiesOfProtocol12&) = default;
+};
+
 struct TiesOfTurns {
     bool outlasts_turn = false;
-    std::uint64_t queued_inputs = 0;
+    wire::Tail<TiesOfProtocol12> later;
     friend bool operator==(const TiesOfTurns&, const TiesOfTurns&) = default;
 };
 
@@ -118,7 +123,7 @@ void save_ties(const Ties& ties, bool pressed, Buffer& out) {
                                  ties.paced.inputs_since_tick,
                                  ties.holds_queried,
                                  {{ties.unsent_age, ties.presses_broadcasters, ties.paced.slow_inputs, ties.waiters}}}};
-    latest.flow.turns = {{ties.outlasts_turn, ties.queued_inputs}};
+    latest.flow.turns = {{ties.outlasts_turn, {{ties.saves_queued_inputs ? ties.queued_inputs : 0}}}};
     for (const auto& [of, sweeps] : ties.told_of) latest.told.push_back({of, sweeps});
     wire::put(out, latest);
 }
@@ -160,7 +165,8 @@ void load_ties(Process& process, wire::Reader& in, Spill* spill) {
     ties.paced.slow_inputs = latest.flow.slow_inputs;
     ties.waiters = latest.flow.waiters;
     ties.outlasts_turn = latest.flow.turns.outlasts_turn;
-    ties.queued_inputs = latest.flow.turns.queued_inputs;
+    ties.queued_inputs = latest.flow.turns.later.queued_inputs;
+    ties.saves_queued_inputs = ties.queued_inputs != 0;
     ties.mail.for_each([&](const Event& mail) {
         ties.broadcasts_in_mail += mail.cause == Cause::broadcast ? 1 : 0;
         ties.replies_in_mail.add(mail.message);

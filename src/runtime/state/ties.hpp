@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 
 #include "base/spool.hpp"
 #include "protocol/requests.hpp"
@@ -96,6 +97,7 @@ struct Ties {
     std::uint64_t mail_bytes = 0;
     std::uint64_t inputs_in_mail = 0;
     std::uint64_t queued_inputs = 0;       // The last so many of those were told to wait, and are unacknowledged.
+    bool saves_queued_inputs = false;      // If not, copies may differ in that count, and it never affects execution.
     std::uint64_t broadcasts_in_mail = 0;  // It follows from the mail.
     RepliesInMail replies_in_mail;         // Likewise.
     InputsInMail waiting_inputs;
@@ -125,6 +127,10 @@ struct Ties {
 
     // At most. A parked process acknowledges all that it holds.
     [[nodiscard]] std::uint64_t acknowledged_inputs() const { return inputs_in_mail - (parked ? 0 : queued_inputs); }
+    void count_queued_input(bool is_saved) {
+        if (std::exchange(saves_queued_inputs, is_saved) != is_saved) queued_inputs = 0;
+        queued_inputs = std::min(queued_inputs + 1, inputs_in_mail);
+    }
     [[nodiscard]] bool needs_tick_at_once() const {
         return !unsent.empty() || paced.needs_tick_at_once(parked.has_value());
     }
