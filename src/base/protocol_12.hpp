@@ -28,4 +28,7 @@ constexpr Protocol saved_queued_inputs = protocol_of_0_7_1;
 // A primary goes on committing while it claims its next term.
 constexpr Protocol renewals = protocol_of_0_7_1;
 
+// A box may move to another zone, as a pod does whose volume any node can mount.
+constexpr Protocol moved_boxes = protocol_of_0_7_1;
+
 }  // namespace tandem::since
