@@ -28,6 +28,9 @@ constexpr Protocol saved_queued_inputs = protocol_of_0_7_1;
 // A primary goes on committing while it claims its next term.
 constexpr Protocol renewals = protocol_of_0_7_1;
 
+// A promise says whether its disk has lost entries that matter, so an empty one no longer counts as lost by itself.
+constexpr Protocol voters_judge_their_disks = protocol_of_0_7_1;
+
 // A box may move to another zone, as a pod does whose volume any node can mount.
 constexpr Protocol moved_boxes = protocol_of_0_7_1;
 
