@@ -44,7 +44,7 @@ void require_agreement(const BoxConfig& config, const Map& map) {
         require_same(key("name"), listed.name, box.name);
         require_same(key("address"), listed.address, box.address);
         require_same(key("port"), listed.port, box.port);
-        require_same(key("zone"), listed.zone, box.zone);
+        if (!config.present_zone) require_same(key("zone"), listed.zone, box.zone);
     }
 }
 

@@ -195,7 +195,7 @@ private:
         services_.dispatcher.set_map(std::move(map));
         if (!tends_deploys_) return;
         services_.deployer.tend(services_.config.self);
-        services_.tend_secrets();
+        services_.tend_map();
     }
 
     void pass_on_requests() {

@@ -1,5 +1,6 @@
 #include "gateway/services.hpp"
 
+#include "base/protocol_12.hpp"
 #include "control/exposure.hpp"
 #include "gateway/service_secrets.hpp"
 #include "gateway/sign_on/provider.hpp"
@@ -8,7 +9,11 @@
 namespace tandem::gateway {
 namespace {
 
-std::optional<change::Any> next_step_for_secrets(const Map& map, const BoxConfig& config) {
+// The map lacks some things that only a box's own file can tell it.
+std::optional<change::Any> next_step_from_config(const Map& map, const BoxConfig& config) {
+    if (map.protocol >= since::moved_boxes && config.present_zone && config.self < map.boxes.size() &&
+        !map.has_removed(config.self) && map.boxes[config.self].zone != *config.present_zone)
+        return change::MoveBox{config.self, *config.present_zone};
     const bool is_first_serving = std::ranges::find_if(map.boxes, &Box::serves) - map.boxes.begin() == config.self;
     if (is_first_serving && map.needs_new_pass_salt()) return change::RenewPassSalt{make_token(), map.removed_count()};
     if (auto note = is_first_serving ? next_exposure_to_note(map, config) : std::nullopt) return std::move(*note);
@@ -54,15 +59,15 @@ void Services::change_with_consent(const change::Any& change, const std::functio
 }
 
 // Each request is good only for the version that was read, so it cannot undo an operator's.
-void Services::tend_secrets() {
-    if (is_tending_secrets) return;
+void Services::tend_map() {
+    if (is_tending_map) return;
     const MapPtr newest = control.last_known_map();
-    const std::optional<change::Any> step = next_step_for_secrets(*newest, config);
+    const std::optional<change::Any> step = next_step_from_config(*newest, config);
     if (!step) return;
-    is_tending_secrets = true;
+    is_tending_map = true;
     const auto go_on = [this](const ChangeResult& result) {
-        is_tending_secrets = false;
-        if (result.kind != ChangeResult::Kind::refused) tend_secrets();
+        is_tending_map = false;
+        if (result.kind != ChangeResult::Kind::refused) tend_map();
     };
     control.change(*step, back_here<ChangeResult>(go_on), {.version = tandem::version_for(*newest, *step)});
 }

@@ -59,7 +59,7 @@ struct Services {
     QueryLine queries;
     Outlook outlook;
     std::uint64_t outlook_changes = 0;
-    bool is_tending_secrets = false;
+    bool is_tending_map = false;
     std::set<std::string> witnesses_of_loss;  // The tokens whose clients have been turned away for what they had seen.
 
     Calls& calls() { return dispatcher.calls(); }
@@ -90,7 +90,7 @@ struct Services {
 
     // Renews the salt of sessions, lists what a removed box knows, and seals services' headers, a step at a time.
     // Call it for each new map.
-    void tend_secrets();
+    void tend_map();
 
     // Turns a continuation into a callback for Control, which calls back on a thread of its own.
     template <class Result, class Continuation>

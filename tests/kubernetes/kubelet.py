@@ -82,6 +82,9 @@ class Pod:
         self._volumes: dict[str, Path] = {}
         self._processes: list[Process] = []
 
+    def volume(self, name: str) -> Path:
+        return self._volumes[name]
+
     def files_on(self, volume: str) -> list[str]:
         return sorted(os.listdir(self._volumes[volume]))
 

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import NoReturn
 
 import network
-from control_plane import until
+from control_plane import ZONE, until
 from kubelet import Pod
 from pod_cluster import NAMESPACE, SET, PodCluster
 
@@ -88,7 +88,7 @@ def life(cluster: PodCluster) -> None:
         cluster.await_whole(5)
         assert cluster.members()["tandem-4"]["id"] == 7
         assert cluster.pod(4).node == first[4].node
-        assert cluster.pod(4).files_on("data") == ["data"]
+        assert cluster.pod(4).files_on("data") == ["data", "data.removed-4"]
     assert "--wiped" not in str(until("a box gives the status", cluster.status)["alerts"])
 
 
@@ -100,6 +100,50 @@ def stop_all(cluster: PodCluster) -> None:
 def replace_volume(cluster: PodCluster, ordinal: int) -> None:
     cluster.kubectl("delete", "pvc", f"data-tandem-{ordinal}", "--wait=false")
     cluster.kubectl("delete", "pod", f"tandem-{ordinal}", "--ignore-not-found", "--wait=false")
+
+
+def no_guesses(cluster: PodCluster) -> None:
+    """The volumes go back in time, nodes change zones in a stop, the account is refused, and the first pod retires."""
+    cluster.load.stop_and_check()
+    volumes = [cluster.pod(ordinal).volume("data") for ordinal in range(5)]
+    stop_all(cluster)
+    for volume in volumes:
+        shutil.copytree(volume, f"{volume}.snapshot")
+    for count in (5, 4, 5):
+        cluster.scale(count)
+        cluster.await_whole(count)
+    stop_all(cluster)
+    for volume in volumes:
+        shutil.rmtree(volume)
+        shutil.move(f"{volume}.snapshot", volume)
+    cluster.kubectl("label", "node", cluster.pod(2).node, "--overwrite", f"{ZONE}=south")
+    cluster.scale(5)
+    until("the moved box has its new zone", lambda: cluster.members()["tandem-2"]["zone"] == "south")
+    cluster.await_whole(5)
+    assert [box["id"] for box in cluster.members().values()] == list(range(5))
+    assert cluster.pod(4).files_on("data") == ["data"]
+    cluster.load.stop_and_check()
+    cluster.load.reconnect()
+
+    with cluster.step("A pod whose account is refused waits for as long as that lasts"):
+        former = cluster.pod(3)
+        token = former.account_token().read_text()
+        former.account_token().write_text("refused")
+        cluster.kubectl("delete", "pod", former.name, "--wait=false")
+        until("the hook is refused", lambda: "Kubernetes answers 401" in former.log())
+        time.sleep(12)  # Longer than any refusal that passes by itself.
+        assert not former.was_told_to_stop
+        former.account_token().write_text(token)
+        until("the pod is replaced", lambda: is_replaced(cluster, former))
+        cluster.await_whole(5)
+    with cluster.step("The ordinals begin at 1, and the last pod restarts"):
+        cluster.kubectl("patch", SET, "--type=merge", "--patch", '{"spec": {"ordinals": {"start": 1}}}')
+        names = {f"tandem-{ordinal}" for ordinal in range(1, 6)}
+        until("the boxes are those of the pods", lambda: set(cluster.members()) == names == cluster.endpoints())
+        former = cluster.pod(5)
+        cluster.kubectl("delete", "pod", former.name, "--wait=false")
+        until("the pod is replaced", lambda: is_replaced(cluster, former))
+        assert cluster.members()[former.name]["id"] == 5
 
 
 def rash_scaling(cluster: PodCluster) -> None:
@@ -161,9 +205,8 @@ def losses(cluster: PodCluster) -> None:
         zone = cluster.members()[former.name]["zone"]
         cluster.kubectl("cordon", "--selector", f"topology.kubernetes.io/zone={zone}")
         replace_volume(cluster, 2)
-        until("there is a new pod", lambda: cluster.pod(2) is not former)
+        until("the box has another zone", lambda: cluster.members()[former.name]["zone"] != zone)
         cluster.await_whole(5)
-        assert cluster.members()[former.name]["zone"] != zone
         cluster.kubectl("uncordon", "--selector", f"topology.kubernetes.io/zone={zone}")
     with cluster.step("A box is removed by hand, and its node returns"):
         cluster.kubelet.failed_nodes.add(cluster.pod(1).node)
@@ -233,7 +276,8 @@ def new_keys(cluster: PodCluster) -> None:
 
 
 STORIES: dict[Callable[[PodCluster], None], list[str | None]] = {
-    life: THREE_ZONES, rash_scaling: THREE_ZONES, losses: THREE_ZONES, no_volumes: [None] * 5, new_keys: ["east"] * 5}
+    life: THREE_ZONES, no_guesses: THREE_ZONES, rash_scaling: THREE_ZONES, losses: THREE_ZONES,
+    no_volumes: [None] * 5, new_keys: ["east"] * 5}
 
 
 def play_in_sandbox(story: Callable[[PodCluster], None], build: Path, programs: Path, folder: Path) -> NoReturn:

@@ -68,6 +68,13 @@ Refusal make(Map& map, const AddBox& add) {
     return std::nullopt;
 }
 
+Refusal make(Map& map, const MoveBox& move) {
+    if (move.box >= map.boxes.size() || map.has_removed(move.box)) return "there is no such box";
+    if (move.zone.size() > longest_text) return fmt::format("a zone's name has {} bytes at most", longest_text);
+    map.boxes[move.box].zone = move.zone;
+    return std::nullopt;
+}
+
 Refusal make(Map& map, const DrainBox& drain) {
     const auto id = find_box(map, drain.name);
     if (!id) return no_such_box(drain.name);

@@ -213,12 +213,18 @@ struct EndPersonsSession {
     WallTime now;
 };
 
-using Any =
-    std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy, SplitShards,
-                 Upgrade, Purge, CaughtUp, PurgeProcess, Release, RevokeAdmin, EndSession, SetSpares, SetService,
-                 RemoveService, AddLimitedToken, AdvanceRestore, AddSeededToken, RevokeFirstToken, ListKeyHolder,
-                 TurnDeployBack, RenewPassSalt, PurgeProcessWithRemains, AddTokenAs, GuardName, ListBackupPlace,
-                 NoteExposure, KeepIdsAbove, AddTokenWithShare, SetLogin, RemoveLogin, NoteProvider, EndPersonsSession>;
+// Says where a box now is. From `since::moved_boxes` on.
+struct MoveBox {
+    BoxId box = 0;
+    std::string zone;
+};
+
+using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy,
+                         SplitShards, Upgrade, Purge, CaughtUp, PurgeProcess, Release, RevokeAdmin, EndSession,
+                         SetSpares, SetService, RemoveService, AddLimitedToken, AdvanceRestore, AddSeededToken,
+                         RevokeFirstToken, ListKeyHolder, TurnDeployBack, RenewPassSalt, PurgeProcessWithRemains,
+                         AddTokenAs, GuardName, ListBackupPlace, NoteExposure, KeepIdsAbove, AddTokenWithShare,
+                         SetLogin, RemoveLogin, NoteProvider, EndPersonsSession, MoveBox>;
 
 }  // namespace change
 

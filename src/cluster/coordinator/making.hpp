@@ -11,6 +11,7 @@ constexpr std::size_t longest_text = 256;  // Every box holds the map, and the s
 
 // In box_changes.cpp.
 Refusal make(Map& map, const AddBox& add);
+Refusal make(Map& map, const MoveBox& move);
 Refusal make(Map& map, const DrainBox& drain);
 Refusal make(Map& map, const RemoveBox& remove);
 Refusal make(Map& map, const Release& release);

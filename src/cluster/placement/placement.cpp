@@ -36,8 +36,12 @@ std::vector<Placement::Slot> Placement::slots_in(const Map& map) {
 bool Placement::follow(const Map& map) {
     members_ = map.member_limit();
     const std::vector<Slot> slots = slots_in(map);
-    if (slots.empty() || (slots == homes_.slots && homes_.starts.size() == map.shards.size())) return true;
-    if (!next_ || next_->homes.slots != slots) next_ = begin(slots, map);
+    const auto zone_of = [&](Slot slot) -> const std::string& { return map.boxes[box_in(slot)].zone; };
+    const auto fit = [&](const Homes& homes) {
+        return homes.slots == slots && std::ranges::equal(homes.zones, slots, {}, {}, zone_of);
+    };
+    if (slots.empty() || (fit(homes_) && homes_.starts.size() == map.shards.size())) return true;
+    if (!next_ || !fit(next_->homes)) next_ = begin(slots, map);
     for (std::size_t pairs = 0; next_->homes.starts.size() < map.shards.size(); pairs += slots.size()) {
         if (pairs >= pairs_per_call) return false;
         assign_next_home(*next_, map);
@@ -52,6 +56,7 @@ Placement::Unfinished Placement::begin(std::vector<Slot> slots, const Map& map) 
     next.group_loads.assign(ring_count_ * map.lanes, next.load);
     for (std::size_t ring = 0; ring < ring_count_; ++ring) next.homes.rings.push_back(ring_of(slots, ring));
     next.homes.columns = ZoneColumns(map, slots);
+    for (const Slot slot : slots) next.homes.zones.push_back(map.boxes[box_in(slot)].zone);
     next.homes.slots = std::move(slots);
     return next;
 }

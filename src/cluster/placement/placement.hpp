@@ -18,9 +18,9 @@ class Placement {
 public:
     explicit Placement(std::size_t scatter_width);
 
-    // When a box has first joined or been removed, or shards are added, few shards get a new home, but finding them
-    // costs shards times boxes. Each call does about a millisecond of that, and is true once it is done. Until then the
-    // old homes, if any, stand.
+    // When a box has first joined, moved or been removed, or shards are added, few shards get a new home, but finding
+    // them costs shards times boxes. Each call does about a millisecond of that, and is true once it is done. Until
+    // then the old homes, if any, stand.
     bool follow(const Map& map);
 
     // Offers the boxes to `take` in the shard's order of preference, until it returns false.
@@ -55,6 +55,7 @@ private:
 
     struct Homes {
         std::vector<Slot> slots;
+        std::vector<std::string> zones;  // Of the slots.
         std::vector<std::vector<Slot>> rings;
         ZoneColumns columns;
         std::vector<Start> starts;  // By shard.

@@ -168,6 +168,7 @@ void read_box(const Section& top, const std::filesystem::path& folder, BoxConfig
     if (top.has("replay_bytes")) {
         config.replay_bytes = top.number<std::uint64_t>("replay_bytes", 0, std::numeric_limits<std::int64_t>::max());
     }
+    if (top.has("present_zone")) config.present_zone = top.text("present_zone");
     if (!top.has("cpus")) return;
     for (const toml::node& cpu : top.list("cpus"))
         config.cpus.push_back(number_in<int>(cpu, "cpus", 0, CPU_SETSIZE - 1));
@@ -205,6 +206,7 @@ std::string optional_settings(const BoxConfig& config, const std::filesystem::pa
     if (!config.cpus.empty()) text += fmt::format("cpus = [{}]\n", fmt::join(config.cpus, ", "));
     if (!config.names.empty()) text += fmt::format("names = [\"{}\"]\n", fmt::join(config.names, "\", \""));
     if (!config.listen.empty()) text += fmt::format("listen = {}\n", in_quotes(config.listen));
+    if (config.present_zone) text += fmt::format("present_zone = {}\n", in_quotes(*config.present_zone));
     return text + file_setting("module", config.module, folder) +
            file_setting("client_certificate", config.client_certificate, folder) +
            file_setting("client_key", config.client_key, folder);
@@ -260,9 +262,9 @@ BoxConfig load_box_config(const std::filesystem::path& file) {
         refuse(format->source(), fmt::format("this version of Tandem reads only format = {}{}", config_format,
                                              format->is_string() ? ", without quotes" : ""));
     }
-    const Section top(
-        table, {"format", "name", "nodes", "module", "journal_bytes", "replay_hours", "replay_bytes", "memory_bytes",
-                "cpus", "listen", "client_certificate", "client_key", "names", "cluster", "secrets", "etcd"});
+    const Section top(table, {"format", "name", "nodes", "module", "journal_bytes", "replay_hours", "replay_bytes",
+                              "memory_bytes", "cpus", "listen", "client_certificate", "client_key", "names",
+                              "present_zone", "cluster", "secrets", "etcd"});
     BoxConfig config;
     read_cluster(Section(top.at("cluster"), {"id", "shards", "lanes", "spares", "founders", "boxes"}), config);
     read_box(top, folder_of(file), config);

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -76,6 +77,8 @@ struct BoxConfig {
         client_certificate;  // With its key, the client port's own. Absolute once loaded; may be empty.
     std::filesystem::path client_key;
     std::vector<std::string> names;  // More host names or IP addresses for each certificate that is made for this box.
+    // Only for pods, which may start in another zone each time. The map then follows this, and not 'boxes'.
+    std::optional<std::string> present_zone;
     SiteEtcdConfig etcd;
     std::filesystem::path folder;          // Where a running host's file lies. Not itself a setting.
     std::filesystem::path kept_addresses;  // Nor is this: see kept_addresses.hpp. May be empty.

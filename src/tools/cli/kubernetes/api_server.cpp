@@ -4,7 +4,6 @@
 
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/json.hpp>
-#include <thread>
 
 #include "io/config/text_file.hpp"
 #include "tools/cli/kubernetes/manifests.hpp"
@@ -16,8 +15,6 @@ namespace {
 namespace json = boost::json;
 
 constexpr std::chrono::seconds api_patience{10};
-// A server that is starting, or a token that is being replaced, gives the same refusal as an account that is deleted.
-constexpr std::chrono::seconds longest_passing_refusal{30};
 constexpr unsigned unauthorized = 401;
 constexpr unsigned forbidden = 403;
 constexpr unsigned not_found = 404;
@@ -28,8 +25,15 @@ std::string account_file(std::string_view name) {
 
 json::value granted(const rest::Response& response) {
     if (response.ok()) return response.json();
-    throw std::runtime_error(
-        fmt::format("Kubernetes answers {}: {}", response.status, boost::trim_copy(response.body)));
+    const std::string problem =
+        fmt::format("Kubernetes answers {}: {}", response.status, boost::trim_copy(response.body));
+    if (response.status == unauthorized || response.status == forbidden) throw AccountRefused(problem);
+    throw std::runtime_error(problem);
+}
+
+// A proxy, or a server that has yet to set up its routes, answers 404 too, and names no object.
+bool says_set_is_gone(const rest::Response& response) {
+    return response.status == not_found && text_at(field(response.json(), "details"), "name") == stateful_set;
 }
 
 }  // namespace
@@ -59,16 +63,19 @@ std::string ApiServer::zone_of(const std::string& node) const {
     return text_at(field(field(found, "metadata"), "labels"), "topology.kubernetes.io/zone");
 }
 
-std::size_t ApiServer::replicas() const {
-    const rest::Request request{
-        .target = fmt::format("/apis/apps/v1/namespaces/{}/statefulsets/{}/scale", namespace_, stateful_set)};
-    for (const Instant began = steady_now();; std::this_thread::sleep_for(std::chrono::seconds(1))) {
-        const rest::Response scale = call(request);
-        if (scale.status == not_found) return 0;
-        if (scale.status != unauthorized && scale.status != forbidden)
-            return count_at(field(granted(scale), "spec"), "replicas");
-        if (steady_now() - began >= longest_passing_refusal) return 0;
+WantedPods ApiServer::wanted_pods() const {
+    const std::string set = fmt::format("/apis/apps/v1/namespaces/{}/statefulsets/{}", namespace_, stateful_set);
+    rest::Response found = call({.target = set});
+    if (found.status == forbidden) {
+        // The manifests of 0.7.0 let a pod read only the scale, which lacks the first ordinal. A server that was
+        // starting grants both at the second try.
+        const rest::Response scale = call({.target = set + "/scale"});
+        found = call({.target = set});
+        if (found.status == forbidden) found = scale;
     }
+    if (says_set_is_gone(found)) return {};
+    const json::value spec = field(granted(found), "spec");
+    return {.first = count_at(field(spec, "ordinals"), "start"), .count = count_at(spec, "replicas")};
 }
 
 ConfigMap ApiServer::merge_into_config_map(const std::string& name, const ConfigMap& change) const {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <boost/json/object.hpp>
-#include <optional>
+#include <stdexcept>
 
 #include "client/rest/connection.hpp"
 
@@ -11,6 +11,18 @@ namespace tandem::cli::kubernetes {
 struct ConfigMap {
     std::string version;
     boost::json::object data;
+};
+
+// The pods that the StatefulSet is to have.
+struct WantedPods {
+    std::size_t first = 0;  // Its ordinal.
+    std::size_t count = 0;
+};
+
+// The server refuses the pod's account. One that is starting does so too, for a moment.
+class AccountRefused : public std::runtime_error {
+public:
+    using std::runtime_error::runtime_error;
 };
 
 // Each call throws std::runtime_error if the server refuses or does not answer.
@@ -23,8 +35,8 @@ public:
 
     // Empty if the node names none.
     [[nodiscard]] std::string zone_of(const std::string& node) const;
-    // Zero once the set, or the right to ask, has been deleted. It waits to see that a refusal lasts.
-    [[nodiscard]] std::size_t replicas() const;
+    // None once the set has been deleted.
+    [[nodiscard]] WantedPods wanted_pods() const;
     // Sets those keys and leaves the others, makes the ConfigMap if need be, and returns all that it then has. If the
     // change names a version, the server refuses it unless that is still the latest.
     [[nodiscard]] ConfigMap merge_into_config_map(const std::string& name, const ConfigMap& change) const;

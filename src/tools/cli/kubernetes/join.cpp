@@ -3,6 +3,7 @@
 
 #include <boost/json.hpp>
 
+#include "base/protocol_12.hpp"
 #include "cluster/map/map_codec.hpp"
 #include "control/map_journal.hpp"
 #include "io/config/founding_mark.hpp"
@@ -71,14 +72,18 @@ public:
         keep_trying([&] {
             box_.zone = api_.zone_of(node);
             BoxRegister known(api_, config_.cluster_id);
-            // In case the register was lost.
-            if (const MapPtr stored = decode_map(read_journaled_map(paths_.data))) known.note_boxes_of(*stored);
-            const std::string silence = ask_cluster(known);
+            Evidence evidence{.pod = box_.name};
+            if (label_) evidence.on_volume = label_->box;
+            if (const MapPtr stored = decode_map(read_journaled_map(paths_.data))) evidence.stored = boxes_in(*stored);
+            known.note(evidence.stored);  // In case the register was lost.
+            const std::string silence = ask_cluster(known, evidence);
             if (ordinal_ < config_.founders) known.note_founder(static_cast<BoxId>(ordinal_), box_);
-            take_number(known, silence);
+            evidence.registered = known.list();
+            take_number(evidence, silence);
             take_folder(known);
             RestartTurn(api_, config_.cluster_id, box_.name).give_back();
         });
+        config_.present_zone = box_.zone;
         config_.keys = issue_keys(authority_, box_, config_.self, config_.names);
         config_.keys.ca = read_text_file(paths_.authority / "trusted.pem");
         if (!config_.module.empty()) config_.module = grid_module().replace_filename(config_.module.filename());
@@ -88,51 +93,62 @@ public:
 
 private:
     // Returns why it could not. The cluster may be unable to do anything until this very box has started.
-    std::string ask_cluster(BoxRegister& known) const {
+    std::string ask_cluster(BoxRegister& known, Evidence& evidence) const {
         try {
             Session session = impatient_session(options_);
-            json::value status = session.status();
-            if (count_at(status, "map_version") == 0) return "the cluster has not formed yet";
-            known.note_boxes_of(status);
-            if (field(status, "in_touch") != true) return "the cluster has no majority";
+            const json::value status = read_status(session, known, evidence);
+            if (evidence.told.boxes.empty()) return "the cluster has not formed yet";
+            if (!evidence.is_current) return "the cluster has no majority";
             if (find_box(status, box_.name)) {
                 const json::value former = box_named(status, box_.name);
-                if (address_of(former).zone == box_.zone) return {};
-                // A box's zone is fixed, and a wrong one would let too many copies fail together.
+                if (address_of(former).zone == box_.zone || count_at(status, "protocol") >= since::moved_boxes)
+                    return {};
+                // A wrong zone would let too many copies fail together.
                 retire(session, known, former);
+                evidence.told = {};
                 note_keys_gone(session, box_.name);
             }
             session.change({"POST", "/v1/boxes", json::serialize(to_json(box_))});
-            known.note_boxes_of(session.status());
+            std::ignore = read_status(session, known, evidence);
             return {};
         } catch (const std::runtime_error& error) {
             return error.what();
         }
     }
 
-    void take_number(const BoxRegister& known, const std::string& silence) {
-        const std::vector<BoxAddress> boxes = known.boxes();
-        if (boxes.size() < config_.founders) {
+    static json::value read_status(Session& session, BoxRegister& known, Evidence& evidence) {
+        json::value status = session.status();
+        if (count_at(status, "map_version") == 0) return status;
+        evidence.told = boxes_in(status);
+        evidence.is_current = field(status, "in_touch") == true && field(field(status, "etcd"), "quorum") == true;
+        if (evidence.is_current) {
+            known.replace_with(evidence.told);
+        } else {
+            known.note(evidence.told);
+        }
+        return status;
+    }
+
+    void take_number(const Evidence& evidence, const std::string& silence) {
+        if (const std::size_t known = evidence.registered.boxes.size(); known < config_.founders) {
             throw std::runtime_error(
                 fmt::format("the cluster forms once its first {} pods have started, and {} has not", config_.founders,
-                            box_of_pod(boxes.size(), "").name));
+                            box_of_pod(known, "").name));
         }
-        const auto latest = std::ranges::find(boxes.rbegin(), boxes.rend(), box_.name, &BoxAddress::name);
-        const auto number = static_cast<BoxId>(boxes.rend() - latest - 1);
-        const bool has_other_folder = label_ && label_->box != number && !known.is_removed(label_->box);
-        if (latest == boxes.rend() || known.is_removed(number) || has_other_folder)
-            throw std::runtime_error(fmt::format("the cluster has yet to list {}. {}", box_.name, silence));
-        if (latest->zone != box_.zone) {
-            complain(
-                fmt::format("this pod is in zone '{}', but its box stays in '{}' until the pod is next replaced. {}",
-                            box_.zone, latest->zone, silence));
+        std::optional<BoxChoice> choice = choose_box(evidence);
+        if (!choice && label_ && evidence.told.boxes.empty()) {
+            throw std::runtime_error(fmt::format(
+                "the ConfigMap {} says that this volume's box was removed, and no running box confirms or denies "
+                "that. If every pod says so after a return to older volumes, delete the ConfigMap. {}",
+                register_name(config_.cluster_id), silence));
         }
-        config_.boxes = boxes;
-        config_.self = number;
+        if (!choice) throw std::runtime_error(fmt::format("the cluster has yet to list {}. {}", box_.name, silence));
+        config_.boxes = std::move(choice->boxes);
+        config_.self = choice->box;
     }
 
     void take_folder(BoxRegister& known) {
-        if (label_ && label_->box != config_.self) clear_away_folder(label_->box, known.is_retired(label_->box));
+        if (label_ && label_->box != config_.self) set_folder_aside(label_->box);
         if (!label_) {
             const FolderLabel label{config_.cluster_id, config_.self, make_token()};
             write_label(paths_.data, label);
@@ -144,16 +160,13 @@ private:
         if (known.first_folder(config_.self) != label_->id) FoundingMark(config_).leave();
     }
 
-    // Renamed first, so that no half of a folder is ever taken for a box's.
-    void clear_away_folder(BoxId former, bool is_retired) {
-        const std::filesystem::path aside = fmt::format("{}.removed-{}", paths_.data.string(), former);
+    void set_folder_aside(BoxId former) {
+        const std::string first_name = fmt::format("{}.removed-{}", paths_.data.string(), former);
+        std::string aside = first_name;
+        for (int again = 2; std::filesystem::exists(aside); ++again) aside = fmt::format("{}-{}", first_name, again);
         std::filesystem::rename(paths_.data, aside);
         label_.reset();
-        if (is_retired) {
-            std::filesystem::remove_all(aside);
-        } else {
-            say("This volume held box number {}, which was removed. Its files are now in {}.", former, aside.string());
-        }
+        say("This volume held box number {}, which the cluster no longer has. Its files are now in {}.", former, aside);
     }
 
     const ApiServer api_;

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "cluster/map/map.hpp"
+#include "io/config/kept_addresses.hpp"
 #include "tools/cli/admin_commands.hpp"
 #include "tools/cli/boxes.hpp"
 #include "tools/cli/kubernetes/manifests.hpp"
@@ -16,9 +17,14 @@ namespace {
 namespace json = boost::json;
 
 // Fewer replicas cannot be a cluster, so they mean that it is being stopped, and every box keeps its data.
-bool is_scaled_away(const std::string& name, std::size_t replicas) {
-    return replicas >= copies_per_shard && ordinal_of(name).value_or(0) >= replicas;
+bool is_scaled_away(const std::string& name, WantedPods wanted) {
+    const std::optional<std::size_t> ordinal = ordinal_of(name);
+    return wanted.count >= copies_per_shard && ordinal &&
+           (*ordinal < wanted.first || *ordinal >= wanted.first + wanted.count);
 }
+
+// A server that is starting, or a token that is being replaced, gives the same refusal as an account that is deleted.
+constexpr std::chrono::seconds longest_passing_refusal{10};
 
 // A box that has not served for this long is no loss, and its restart may be the very cure. One that is out for a
 // moment is about to count again.
@@ -48,9 +54,9 @@ public:
 
     // The replicas are read afresh for each step, since they may change again while a box waits or drains.
     void step() {
-        const std::size_t replicas = api_.replicas();
-        if (replicas < copies_per_shard) return;
-        if (is_scaled_away(name(), replicas)) return drain_and_retire();
+        const WantedPods wanted = wanted_pods();
+        if (wanted.count < copies_per_shard) return;
+        if (is_scaled_away(name(), wanted)) return drain_and_retire();
         const Readiness own = ask_own_box(config_);
         if (own.is_serving) last_served_ = steady_now();
         if (own.is_safe) return claim_restart();
@@ -62,6 +68,26 @@ public:
 private:
     [[nodiscard]] const std::string& name() const { return config_.boxes[config_.self].name; }
 
+    // Deleting the manifests takes the account with it, and the service that names the boxes. A refusal alone says
+    // nothing, however long it lasts.
+    WantedPods wanted_pods() {
+        try {
+            const WantedPods wanted = api_.wanted_pods();
+            last_granted_ = steady_now();
+            return wanted;
+        } catch (const AccountRefused&) {
+            if (steady_now() - last_granted_ < longest_passing_refusal || has_another_box_a_name()) throw;
+            return {};
+        }
+    }
+
+    // A pod finds its own name in /etc/hosts.
+    [[nodiscard]] bool has_another_box_a_name() const {
+        return std::ranges::any_of(config_.boxes, [&](const BoxAddress& box) {
+            return box.name != name() && !ask_name_server(box.address).empty();
+        });
+    }
+
     // Another pod may have had a whole turn since this one asked.
     void claim_restart() {
         turn_.take();
@@ -72,11 +98,12 @@ private:
         Session session = impatient_session(options_);
         const json::value status = session.status();
         BoxRegister known(api_, config_.cluster_id);
-        known.note_boxes_of(status);
-        if (!known.is_removed(config_.self)) {
+        const BoxList told = boxes_in(status);
+        known.note(told);
+        if (!told.removed.contains(config_.self)) {
             const json::value box = box_named(status, name());
             if (text_at(box, "state") != "down") drain_box(session, name(), /*wait=*/true);
-            if (!is_scaled_away(name(), api_.replicas())) return;  // It is wanted again, and only restarts.
+            if (!is_scaled_away(name(), api_.wanted_pods())) return;  // It is wanted again, and only restarts.
             retire(session, known, box);
         }
         note_keys_gone(session, name());
@@ -86,10 +113,10 @@ private:
     void retire_abandoned_boxes() const {
         Session session = impatient_session(options_);
         const json::value status = session.status();
-        const std::size_t replicas = api_.replicas();  // Afterwards, or a box that was just added would seem abandoned.
+        const WantedPods wanted = api_.wanted_pods();  // Afterwards, or a box just added would seem abandoned.
         for (const json::value& box : list_at(status, "boxes")) {
             if (text_at(box, "state") == "removed" || field(box, "reachable") == true) continue;
-            if (!is_scaled_away(text_at(box, "name"), replicas)) continue;
+            if (!is_scaled_away(text_at(box, "name"), wanted)) continue;
             BoxRegister known(api_, config_.cluster_id);
             retire(session, known, box);
         }
@@ -100,6 +127,7 @@ private:
     SessionOptions options_;
     RestartTurn turn_{api_, config_.cluster_id, name()};
     Instant last_served_ = steady_now();
+    Instant last_granted_ = steady_now();
 };
 
 }  // namespace

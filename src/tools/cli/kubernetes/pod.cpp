@@ -29,7 +29,7 @@ void retire(Session& session, BoxRegister& known, const boost::json::value& box)
     const std::string name = text_at(box, "name");
     if (session.change({"DELETE", box_path(name)}).status == pending)
         throw std::runtime_error(fmt::format("the removal of {} is not confirmed yet", name));
-    known.note_retired(static_cast<BoxId>(count_at(box, "id")));
+    known.note_removed(static_cast<BoxId>(count_at(box, "id")));
     say("Removed {}.", name);
 }
 

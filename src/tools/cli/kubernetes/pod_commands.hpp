@@ -1,5 +1,5 @@
 // The commands that a pod runs before its host starts, and before that is stopped. Either may be killed at any moment
-// and run again. Neither deletes anything that the cluster has not said it can do without.
+// and run again. Neither deletes a file, and a box is removed only if the StatefulSet has no place for its pod.
 #pragma once
 
 #include <filesystem>

@@ -25,7 +25,7 @@ kind: Role
 metadata: {name: tandem, namespace: "@namespace@"}
 rules:
   # To tell a restart from a scaling down.
-  - {apiGroups: [apps], resources: [statefulsets/scale], resourceNames: [tandem], verbs: [get]}
+  - {apiGroups: [apps], resources: [statefulsets, statefulsets/scale], resourceNames: [tandem], verbs: [get]}
   # The pods' register of boxes. They make it themselves, so that it outlasts these manifests as the volumes do.
   - {apiGroups: [""], resources: [configmaps], resourceNames: [@register@], verbs: [create, patch]}
 ---
