@@ -20,7 +20,22 @@ constexpr Protocol timers_keep_ids = protocol_of_0_7_1;
 // The tables that a recovery gave to a held shard do not make it too used for a restore.
 constexpr Protocol restores_after_recoveries = protocol_of_0_7_1;
 
+// A call to a service that the number 0 names fails in its handler.
+constexpr Protocol refused_zero_names = protocol_of_0_7_1;
+
+// An erasure in a held cluster reaches every shard that has logged a part of the backup.
+constexpr Protocol erasures_while_held = protocol_of_0_7_1;
+
 // What boxes send and store.
+
+// A shard that a recovery has set back gets the others' count of restores and their queues of refusals.
+constexpr Protocol revived_refusals = protocol_of_0_7_1;
+
+// Only a command that obeys a backup's ledger of erasures may begin a restore.
+constexpr Protocol obeyed_ledgers = protocol_of_0_7_1;
+
+// A ledger of erasures has the owners of an erased process's producers.
+constexpr Protocol owners_in_ledgers = protocol_of_0_7_1;
 
 // A process's record says how many of the inputs in its mail are unacknowledged.
 constexpr Protocol saved_queued_inputs = protocol_of_0_7_1;
