@@ -75,4 +75,14 @@ std::optional<Block> parse_block(ByteView bytes, BlockPlace place) {
     return parse_any_block(bytes);
 }
 
+std::optional<BlockHeader> read_first_header(const os::File& file) {
+    Pages bytes;
+    bytes.load(file, 0, page_bytes);
+    const std::uint64_t length = header_of(bytes.view()).length;
+    if (length > file.size()) return std::nullopt;
+    if (sizeof(BlockHeader) + length > page_bytes) bytes.load(file, 0, sizeof(BlockHeader) + length);
+    const std::optional<Block> block = parse_any_block(bytes.view());
+    return block ? std::optional(block->header) : std::nullopt;
+}
+
 }  // namespace tandem::storage

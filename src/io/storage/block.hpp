@@ -51,6 +51,9 @@ std::optional<Block> parse_any_block(ByteView bytes);
 // The same, but only if it was written for that place, in a format that is readable.
 std::optional<Block> parse_block(ByteView bytes, BlockPlace place);
 
+// Of the block that the file starts with, of whatever place and format. Empty unless that whole block is intact.
+std::optional<BlockHeader> read_first_header(const os::File& file);
+
 // How long the block that `bytes` starts with says that it is, if it was written for that place. Otherwise 0.
 std::size_t claimed_size(ByteView bytes, BlockPlace place);
 

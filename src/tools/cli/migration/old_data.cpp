@@ -22,12 +22,9 @@ constexpr std::uint32_t disk_format_of_0_4 = 2;
 
 // A file is used again under a new serial, so a first block that names another is left from an earlier use.
 bool is_of_0_4(const std::filesystem::path& path, storage::Serial serial) {
-    storage::Pages page;
-    if (const auto file = storage::open_stored(path)) page.load(*file, 0, page_bytes);
-    storage::BlockHeader header;
-    if (page.size() < sizeof header) return false;
-    std::memcpy(static_cast<void*>(&header), page.view().data(), sizeof header);
-    return header.place.file == serial && header.format == disk_format_of_0_4;
+    const auto file = storage::open_stored(path);
+    const auto header = file ? storage::read_first_header(*file) : std::nullopt;
+    return header && header->place.file == serial && header->format == disk_format_of_0_4;
 }
 
 // A copy begins from its snapshot, or else from its shard's first entry. The protocol never falls after that.
@@ -77,9 +74,9 @@ std::optional<std::string> find_old_data(const std::filesystem::path& data, cons
             if (map->shards[shard].birth == Birth::awaited && !map->is_born_in_place(shard))
                 return fmt::format("shard {} is amid a split that an earlier release began", shard);
         }
-        // Reading every snapshot takes time, so only the first start of this program does it.
+        // Reading every snapshot takes time, so only the first start after the earlier release does it.
         const BoxId self = config.self;
-        if (self < map->boxes.size() && map->boxes[self].equipment.protocol >= newest_protocol) return std::nullopt;
+        if (self < map->boxes.size() && map->boxes[self].equipment.protocol > oldest_protocol) return std::nullopt;
     }
     for (LaneId lane = 0; std::filesystem::is_directory(storage::lane_folder(data, lane)); ++lane) {
         const std::filesystem::path folder = storage::lane_folder(data, lane);
