@@ -87,15 +87,23 @@ bool Diagnosis::has_reported_lately(const Witness& witness, Instant now) const {
     return now - witness.received <= reports_missed * quiet_report_gap(tuning_, roster_);
 }
 
+// Trouble that this box or most others had too says nothing of that one. If it counted, a box on a busy machine would
+// never be well for long enough.
+void Diagnosis::interrupt_probation(Witness& witness, Instant now) const {
+    const Instant missed_many = roster_.self() < witnesses_.size() ? witnesses_[roster_.self()].missed_many : long_ago;
+    const bool is_common = now - std::max({calm_since_, most_stalled_at_, missed_many}) < stalls_remembered;
+    witness.well_before = is_common ? witness.well_for() : Duration{};
+    witness.well_since = far_ahead;
+}
+
 bool Diagnosis::take(BoxId from, agent_frame::Report report, Instant now) {
     Witness& witness = witness_of(from);
     const agent_frame::Report& last = witness.report;
     if (report.incarnation == last.incarnation && report.sequence <= last.sequence) return false;
-    if (report.incarnation != last.incarnation || !has_reported_lately(witness, now)) {
-        witness.well_since = far_ahead;
-    }
+    if (report.incarnation != last.incarnation) witness.begin_probation();
+    if (!has_reported_lately(witness, now)) interrupt_probation(witness, now);
     // Only for so long, since every disk or link of the cluster may be as bad.
-    if (report.fails_trial && now - witness.taken_down < tuning_.forgiveness) witness.well_since = far_ahead;
+    if (report.fails_trial && now - witness.taken_down < tuning_.forgiveness) interrupt_probation(witness, now);
     const bool news = witness.is_down || report.accused != last.accused || report.petitions != last.petitions ||
                       report.in_touch != last.in_touch || report.incarnation != report.recorded ||
                       own_stall(report) >= stall_limit_;
@@ -126,7 +134,7 @@ void Diagnosis::on_new_map(const Map* before, const Map& map, Instant now) {
         // Its probation begins now, even if this box had seen nothing wrong with it.
         if (known && before->boxes[box].serves() && !map.boxes[box].serves()) {
             witness_of(box).taken_down = now;
-            witness_of(box).well_since = far_ahead;
+            witness_of(box).begin_probation();
         }
         // What its observers say for a moment yet may be about its absence, or about the host that it replaced.
         if (has_returned(known ? before->boxes[box] : Box{}, map.boxes[box])) witness_of(box).returned = now;
@@ -186,9 +194,12 @@ std::vector<Condition> Diagnosis::judge(const Map& map, Instant now) {
         // A report from before the fault may be the last words of a host that has since been replaced.
         condition.well = witness.received > witness.at_fault && report != nullptr && report->in_touch &&
                          (report->ready || condition.is_let_in) && own_stall(*report) < limit;
-        witness.well_since = condition.well ? std::min(witness.well_since, now) : far_ahead;
-        // Only up to its last word, or a box that has died since would end its probation.
-        condition.well_for = std::max(witness.received, witness.well_since) - witness.well_since;
+        if (condition.well) {
+            witness.well_since = std::min(witness.well_since, now);
+        } else {
+            interrupt_probation(witness, now);
+        }
+        condition.well_for = witness.well_for();
     }
     return conditions;
 }
@@ -342,8 +353,9 @@ void Diagnosis::learn_stall_limit(std::vector<Trouble> troubles, Instant now) {
     // Short stalls vary more, for their length, than long ones.
     const auto well_above = [&](Duration stall) { return 2 * stall + std::min(stall, tuning_.stall); };
     const Duration unexplained = longest_unexplained(troubles, faulty_at_once);
-    const Duration limit =
-        std::max(std::min(well_above(unexplained), tuning_.longest_stall), well_above(usual_stall(now)));
+    const Duration usual = usual_stall(now);
+    if (usual > tuning_.stall / 4) most_stalled_at_ = now;
+    const Duration limit = std::max(std::min(well_above(unexplained), tuning_.longest_stall), well_above(usual));
     while (!recent_limits_.empty() && recent_limits_.back().second <= limit) recent_limits_.pop_back();
     recent_limits_.emplace_back(now, limit);
     while (now - recent_limits_.front().first > stalls_remembered) recent_limits_.pop_front();

@@ -25,7 +25,7 @@ struct Condition {
     std::string evidence;                         // Of a stall, for the log.
     bool well = false;                            // It reports, is in touch, and nothing counts against it.
     bool is_let_in = false;                       // It is needed now, though it may not reach every box.
-    Duration well_for{};                          // How long that had been so at its last report.
+    Duration well_for{};                          // For how long, at its last report, but for trouble that all had.
     const agent_frame::Report* report = nullptr;  // Its latest, if that is recent. Valid until another is taken.
 };
 
@@ -55,6 +55,7 @@ private:
         agent_frame::Report report;
         Instant received = long_ago;
         Instant well_since = far_ahead;
+        Duration well_before{};  // In earlier spells, which ended only because every box had trouble.
         Instant was_ready = long_ago;
         Instant failed_trial = long_ago;
         Instant seemed_lossy = long_ago;  // Several of its links were late, and at most one was cut.
@@ -74,6 +75,13 @@ private:
         Instant returned = long_ago;
         bool is_down = false;
         std::optional<BoxId> other_end;  // Of the link for which it was last blamed, if no other link was stalled.
+
+        // Only up to its last word, or a box that has died since would end its probation.
+        [[nodiscard]] Duration well_for() const { return well_before + (std::max(received, well_since) - well_since); }
+        void begin_probation() {
+            well_since = far_ahead;
+            well_before = {};
+        }
     };
 
     // A box that would be taken down if enough were left, and the troubles in which it has a part.
@@ -86,6 +94,7 @@ private:
 
     Witness& witness_of(BoxId box);
     [[nodiscard]] bool has_reported_lately(const Witness& witness, Instant now) const;
+    void interrupt_probation(Witness& witness, Instant now) const;
     [[nodiscard]] bool is_overloaded(const Map& map, Instant now) const;
     [[nodiscard]] bool is_ailing(BoxId box, Instant now) const;
     [[nodiscard]] bool is_relied_on(const Map& map, BoxId box, Instant now,
@@ -117,6 +126,7 @@ private:
     std::deque<std::pair<Instant, Duration>> recent_limits_;  // Ever newer and ever shorter.
     Duration stall_limit_ = tuning_.stall;
     Instant calm_since_ = long_ago;
+    Instant most_stalled_at_ = long_ago;
     Instant boxes_changed_at_ = long_ago;
 };
 
