@@ -29,6 +29,28 @@ int slack_of(const Map& map, const ShardPlan& plan) {
     return slack;
 }
 
+// By BoxId. A box that returns with an empty or old disk records that before it can complete any copy. Until then, a
+// claim after a blackout would take the loss for a new one (replication/repair/lost_entries.hpp).
+std::vector<bool> find_proven_disks(const Map& map) {
+    std::vector<bool> is_proven(map.boxes.size());
+    for (const ShardPlan& plan : map.shards) {
+        for (const Member& member : plan.members()) is_proven[member.box] = is_proven[member.box] || member.complete;
+    }
+    return is_proven;
+}
+
+// How many disks a blackout may take before a claim counts three bad ones in some line-up, and stops its shard.
+std::size_t spare_disks(const Map& map) {
+    const std::vector<bool> is_proven = find_proven_disks(map);
+    const auto may_be_bad = [&](Member member) { return map.boxes[member.box].serves() && !is_proven[member.box]; };
+    std::size_t most_bad = 0;
+    for (const ShardPlan& plan : map.shards) {
+        for (const LineUp& line_up : plan.line_ups)
+            most_bad = std::max<std::size_t>(most_bad, std::ranges::count_if(line_up.members, may_be_bad));
+    }
+    return faulty_at_once - std::min(most_bad, faulty_at_once);
+}
+
 void count_shard(const Map& map, ShardId shard, std::size_t members_wanted, Health& health, std::set<BoxId>& awaited) {
     const ShardPlan& plan = map.shards[shard];
     std::size_t serving = 0;
@@ -169,7 +191,7 @@ Health health_of(const Map& map) {
     const auto counted = static_cast<std::size_t>(std::ranges::count_if(map.boxes, &Box::counts));
     Health health;
     health.boxes.resize(map.boxes.size());
-    health.spare_boxes = static_cast<std::uint32_t>(spare_by_numbers(serving, counted));
+    health.spare_boxes = static_cast<std::uint32_t>(std::min(spare_by_numbers(serving, counted), spare_disks(map)));
     std::set<BoxId> awaited;
     const std::size_t members_wanted = members_wanted_in(map);
     for (ShardId shard = 0; shard < map.shard_count(); ++shard)

@@ -30,6 +30,14 @@ struct AgesTold {
         for (const BoxId box : boxes) witnesses.push_back({box});
     }
 
+    // The disk has recorded the loss of all that any box saw of it up to that age.
+    void write_off_through(std::uint64_t age) {
+        if (to_others) to_others = std::max(*to_others, age);
+        for (Witness& witness : witnesses) {
+            if (witness.through) witness.through = std::max(*witness.through, age);
+        }
+    }
+
     [[nodiscard]] std::uint64_t greatest_to(BoxId box, std::uint64_t age_at_start) const {
         const auto witness = std::ranges::find(witnesses, box, &Witness::box);
         return (witness == witnesses.end() ? to_others : witness->through).value_or(age_at_start);

@@ -30,7 +30,8 @@ struct Holdings {
     bool may_lack_entries = false;
     // Where `snapshot` lies. A Store gives a bin that holds nothing else, so a node loads from it with no copy.
     BinPtr bin;
-    Position committed;  // One that an earlier run gave to `note_committed`, or {0, 0}.
+    Position committed;   // One that an earlier run gave to `note_committed`, or {0, 0}.
+    Position high_water;  // The furthest that the disk may have reported, or that it was told to `doubt` until.
 };
 
 // Counts how often a lane's disk has recorded its progress. It falls only if the disk goes back in time.
@@ -97,7 +98,8 @@ public:
     virtual bool witness(BoxId /*box*/, DiskAge /*age*/) { return false; }
     [[nodiscard]] virtual std::uint64_t witnessed(BoxId /*box*/) const { return 0; }
     // For when another box has seen this disk further on. The first makes reads say `may_lack_entries` until the shard
-    // has that position. It is on disk no later than the age that the second gives.
+    // has that position. It is on disk no later than the age that the second gives, which from the next run on also
+    // counts as told to every box.
     virtual void doubt(ShardId /*shard*/, Position /*until*/) {}
     virtual void skip_age_to(std::uint64_t /*age*/) {}
 

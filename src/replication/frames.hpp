@@ -129,7 +129,7 @@ struct Promise {
     Term term{};
     Epoch first_epoch{};            // It cannot vouch for earlier ones: it has restarted since, or was not there.
     Position reach;                 // The furthest entry that it holds, synced or not, with or without a way to it.
-    bool has_lost_entries = false;  // Its disk was found damaged or cut short.
+    bool has_lost_entries = false;  // Its disk may lack some that a line-up has committed.
     ByteView entries;               // Those of its log that follow the claimant's last.
 };
 

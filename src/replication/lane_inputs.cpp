@@ -240,7 +240,7 @@ void Lane::on_snapshot_saved(ShardId shard, Position position) {
 
 void Lane::on_read(ShardId shard, std::uint64_t ticket, Holdings holdings) {
     uploads_.on_read(ticket, holdings);
-    if (Membership* membership = touch(shard)) membership->replica.on_read(ticket, std::move(holdings));
+    if (Membership* membership = touch(shard)) membership->on_read(ticket, std::move(holdings));
     lane_.has_election = true;
 }
 

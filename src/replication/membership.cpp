@@ -68,10 +68,9 @@ void Membership::tend_mend() {
     mender_.tend(backup_ ? std::optional(box_of(backup_->term())) : std::nullopt);
 }
 
-// No term of this run's epochs has an entry until a claim has found all that was committed before.
-void Membership::doubt_disk() {
-    replica.note_lost_entries();
-    lane_.store.doubt(replica.shard(), {term_of(voter_.first_epoch(), 0), LogIndex{}});
+void Membership::on_read(std::uint64_t ticket, Holdings holdings) {
+    if (replica.opens_with(ticket)) lost_entries_.examine(holdings);
+    replica.on_read(ticket, std::move(holdings));
 }
 
 // At once, since a promise in the same turn could win the claim, whose term would then commit on another line-up.

@@ -9,6 +9,7 @@
 #include "replication/log/backup.hpp"
 #include "replication/log/primary.hpp"
 #include "replication/repair/clean_copy.hpp"
+#include "replication/repair/lost_entries.hpp"
 #include "replication/repair/mender.hpp"
 #include "replication/spares/checkpoints.hpp"
 #include "replication/spares/duties.hpp"
@@ -36,7 +37,8 @@ public:
     void on(const from_node::Changes& changes);
     void on_map();
     // The disk has gone back in time, so the copy may lack entries that it held in an earlier run.
-    void doubt_disk();
+    void doubt_disk() { lost_entries_.note_loss(); }
+    void on_read(std::uint64_t ticket, Holdings holdings);
     void on_synced(WriteNumber through);
 
     // Claims, hands over or steps down, as is due. True while the shard has no settled primary, as this box sees it.
@@ -107,6 +109,7 @@ private:
 
     LaneContext& lane_;
     Voter voter_;
+    LostEntries lost_entries_{lane_, replica.shard(), voter_.first_epoch()};
     std::optional<Backup> backup_;
     std::optional<Duties> duties_;  // While it leads.
     Checkpoints checkpoints_{lane_, replica};

@@ -34,11 +34,12 @@ bool Membership::could_lead() const {
 }
 
 // After a blackout every claim waits for this box, even if it has been dropped for a slow disk. It need not read the
-// shard's files to say that it has nothing which the claimant lacks.
+// shard's files to say that it has nothing which the claimant lacks. An empty disk is read at once, and must be
+// examined before it votes.
 std::optional<Position> Membership::reach_to_tell(const peer::Claim& claim) const {
     if (replica.state() != Replica::State::opening) return replica.reach();
     const std::optional<Position> reach = lane_.store.inherited_reach(replica.shard());
-    if (is_member() || !claim.has_state || !reach || *reach > claim.last) return std::nullopt;
+    if (is_member() || !claim.has_state || !reach || *reach == Position{} || *reach > claim.last) return std::nullopt;
     TANDEM_RARE("a box votes before it has read its copy");
     return reach;
 }
@@ -76,7 +77,7 @@ void Membership::on(BoxId from, const peer::Claim& claim, std::optional<Term> re
     if (claim_) give_up_claim(false);
     if (!TANDEM_PLANTED("promise-does-not-bind")) voter_.on_claim(claim.term, renews);
     Buffer joined;
-    lane_.send(from, peer::Promise{claim.shard, claim.term, voter_.first_epoch(), *reach, replica.has_lost_entries(),
+    lane_.send(from, peer::Promise{claim.shard, claim.term, voter_.first_epoch(), *reach, lost_entries_.matter(),
                                    can_send_the_rest && !TANDEM_PLANTED("promise-omits-unsynced")
                                        ? log.between(claim.last.index, log.last(), joined)
                                        : ByteView{}});
@@ -201,8 +202,8 @@ void Membership::start_claim() {
     if (!primary) takes_over_ = !voter_.is_vacant();
     // A renewal that has failed may need the other members' disks, and those must then stand still.
     const bool renews = primary && failed_claims_ == 0 && lane_.map->protocol >= since::renewals;
-    claim_.emplace(lane_, replica, voter_.draw_term(), voter_.first_epoch(),
-                   renews ? std::optional(primary->term()) : std::nullopt);
+    const Vote own{lane_.self.box, voter_.first_epoch(), replica.reach().value(), lost_entries_.matter()};
+    claim_.emplace(lane_, replica, voter_.draw_term(), own, renews ? std::optional(primary->term()) : std::nullopt);
     download_.reset();
 }
 

@@ -135,6 +135,19 @@ TEST_F(HighWaterTest, ADiskThatWasToldOfItsLossOwnsUpThroughRestarts) {
     EXPECT_FALSE(may_lack_after_restart(1));
 }
 
+TEST_F(HighWaterTest, ALossThatIsOnRecordIsNoNewsFromAWitnessThatWasAway) {
+    store->confide_in({1});
+    append(1);
+    settle();
+    reopen();
+    store->skip_age_to(1000);
+    append(1);
+    settle();
+    reopen();
+    EXPECT_EQ(store->age_told_before(1), 1000U);
+    EXPECT_EQ(store->age_told_before(2), 1000U);
+}
+
 // The power fails as the write is reported, so the mark gets no further.
 TEST_F(HighWaterTest, DamageToAWriteThatWasJustReportedDoesNotPassForATornOne) {
     for (int write = 0; write < 3; ++write) {

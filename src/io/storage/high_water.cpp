@@ -209,6 +209,7 @@ void HighWater::doubt(ShardId shard, Position until) {
 void HighWater::skip_age_to(std::uint64_t age) {
     const std::lock_guard lock(mutex_);
     least_age_ = std::max(least_age_, age);
+    told_.write_off_through(age);
     note_change();
 }
 

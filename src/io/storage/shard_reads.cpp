@@ -89,8 +89,8 @@ void ShardReads::finish_reads(ReadBatch& batch, StoreListener& listener) {
     sorted_until_ = steady_now() + life_of_sorted_copy;
     for (const Read& read : std::exchange(batch.reads, {})) {
         Holdings& holdings = batch.holdings[read.shard];
-        holdings.may_lack_entries =
-            batch.furthest[read.shard] < std::max(read.high_water, parts_.high_water.inherited(read.shard));
+        holdings.high_water = std::max(read.high_water, parts_.high_water.inherited(read.shard));
+        holdings.may_lack_entries = batch.furthest[read.shard] < holdings.high_water;
         holdings.committed = parts_.high_water.committed(read.shard);
         if (holdings.bin) handed_out_.note(holdings.bin, holdings.snapshot.size(), steady_now());
         listener.on_read(read.shard, read.ticket, std::move(holdings));

@@ -19,10 +19,8 @@ bool lacks_known_commit(Position end, const ShardPlan& plan, Replica& replica) {
 
 }  // namespace
 
-Claim::Claim(LaneContext& lane, Replica& replica, Term term, Epoch first_epoch, std::optional<Term> renews)
-    : lane_(lane), replica_(replica), term_(term), renews_(renews) {
-    votes_.push_back({lane.self.box, first_epoch, replica.reach().value(), replica.has_lost_entries()});
-}
+Claim::Claim(LaneContext& lane, Replica& replica, Term term, const Vote& own, std::optional<Term> renews)
+    : lane_(lane), replica_(replica), term_(term), renews_(renews), votes_{own} {}
 
 template <class Frame>
 void Claim::send_to_all(const Frame& frame) {

@@ -20,7 +20,7 @@ public:
     };
 
     // The replica must have read its disk.
-    Claim(LaneContext& lane, Replica& replica, Term term, Epoch first_epoch, std::optional<Term> renews);
+    Claim(LaneContext& lane, Replica& replica, Term term, const Vote& own, std::optional<Term> renews);
 
     [[nodiscard]] Term term() const { return term_; }
     [[nodiscard]] bool is_renewal() const { return renews_.has_value(); }

@@ -1,6 +1,7 @@
 #include "replication/election/quorum.hpp"
 
 #include "base/planted.hpp"
+#include "base/protocol_12.hpp"
 
 namespace tandem {
 namespace {
@@ -15,8 +16,9 @@ struct Count {
     }
 };
 
-bool lacks_what_it_held(const Member& member, const Vote& vote) {
-    return vote.has_lost_entries || (member.has_held && vote.reach == Position{});
+bool lacks_what_it_held(const Map& map, const Member& member, const Vote& vote) {
+    if (vote.has_lost_entries) return true;
+    return map.protocol < since::voters_judge_their_disks && member.has_held && vote.reach == Position{};
 }
 
 Count count(const Map& map, const LineUp& line_up, Epoch from, std::span<const Vote> votes) {
@@ -27,7 +29,7 @@ Count count(const Map& map, const LineUp& line_up, Epoch from, std::span<const V
             ++(map.boxes[member.box].state == BoxState::removed ? count.bad_disks : count.silent);
         } else if (vote->first_epoch <= std::max(from, line_up.since) || TANDEM_PLANTED("restarted-box-vouches")) {
             ++count.vouching;
-        } else if (lacks_what_it_held(member, *vote)) {
+        } else if (lacks_what_it_held(map, member, *vote)) {
             ++count.bad_disks;
         }
     }
@@ -77,11 +79,10 @@ bool has_no_commit_beyond(Position end, const Map& map, const ShardPlan& plan, E
 }
 
 bool has_bad_disk(const ShardPlan& plan, const Vote& vote) {
-    return std::ranges::any_of(plan.line_ups, [&](const LineUp& line_up) {
-        const Member* member = line_up.find(vote.box);
-        return member != nullptr && vote.first_epoch > std::max(epoch_of(vote.reach.term), line_up.since) &&
-               lacks_what_it_held(*member, vote);
-    });
+    return vote.has_lost_entries && std::ranges::any_of(plan.line_ups, [&](const LineUp& line_up) {
+               return line_up.find(vote.box) != nullptr &&
+                      vote.first_epoch > std::max(epoch_of(vote.reach.term), line_up.since);
+           });
 }
 
 bool has_heard_all(const Map& map, const ShardPlan& plan, Epoch from, std::span<const Vote> votes) {

@@ -34,7 +34,7 @@ bool may_have_three_bad_disks(const Map& map, const LineUp& line_up);
 // three that took part in a later commit would either reach further, or have lost something.
 bool has_no_commit_beyond(Position end, const Map& map, const ShardPlan& plan, Epoch from, std::vector<Vote> votes);
 
-// Whether that box is known to have lost entries which some line-up may have committed.
+// Whether the box of this lane, whose vote that is, has lost entries which some line-up may have committed.
 bool has_bad_disk(const ShardPlan& plan, const Vote& vote);
 
 // Whether no further answer can come.

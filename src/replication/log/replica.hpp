@@ -56,8 +56,8 @@ public:
     [[nodiscard]] peer::Readiness readiness() const;
     // The furthest entry that this box holds anywhere. Empty until the disk has been read.
     [[nodiscard]] std::optional<Position> reach() const;
-    [[nodiscard]] bool has_lost_entries() const { return has_lost_entries_; }
-    void note_lost_entries() { has_lost_entries_ = true; }
+    // Whether that read brings what earlier runs have left.
+    [[nodiscard]] bool opens_with(std::uint64_t ticket) const { return ticket == opening_ticket_; }
     // Of the latest snapshot that this run has given to the disk.
     [[nodiscard]] Position last_saved() const { return saved_.last_saved(); }
     [[nodiscard]] const SavedSnapshot& saved() const { return saved_; }
@@ -303,7 +303,6 @@ private:
     std::size_t trimmed_bytes_ = 0;  // Since the disk was last told where the log begins.
     LogIndex snapshot_needed_from_{};
     Position reach_on_disk_;  // Of entries that the log in memory does not lead to.
-    bool has_lost_entries_ = false;
 
     // Loading.
     std::uint64_t read_ticket_ = 0;

@@ -9,7 +9,6 @@ namespace tandem {
 void Replica::open(Holdings holdings) {
     opening_ticket_ = 0;
     reach_on_disk_ = std::max(reach_on_disk_, furthest_position({&holdings, 1}));
-    has_lost_entries_ = has_lost_entries_ || holdings.may_lack_entries;
     if (state_ != State::opening) return;
     stored_ = std::make_unique<Stored>(Stored{.holdings = std::move(holdings)});
     auto& [held, chain, next] = *stored_;
@@ -94,7 +93,7 @@ void Replica::begin_reading() {
 }
 
 void Replica::on_read(std::uint64_t ticket, Holdings holdings) {
-    if (ticket == opening_ticket_) return open(std::move(holdings));
+    if (opens_with(ticket)) return open(std::move(holdings));
     if (state_ != State::reading || ticket != read_ticket_) return;
     auto stored = std::make_unique<Stored>(Stored{.holdings = std::move(holdings)});
     Holdings& held = stored->holdings;

@@ -6,6 +6,9 @@ namespace tandem {
 namespace {
 
 constexpr std::chrono::seconds time_for_witnesses_to_start{2};
+// A witness that is away may have seen the lost disk further on than the one that tells of the loss, but not by this
+// much: a busy disk ages by a few hundred a second.
+constexpr std::uint64_t beyond_any_witness = std::uint64_t{1} << 36U;
 
 }  // namespace
 
@@ -38,8 +41,8 @@ bool OwnDisk::has_lost_what_was_seen(BoxId by, const peer::AgeSeen& seen) const 
 
 void OwnDisk::on(BoxId from, const peer::AgeSeen& seen) {
     if (has_lost_what_was_seen(from, seen)) {
-        greatest_lost_ = seen.age;
-        lane_.store.skip_age_to(seen.age);
+        greatest_lost_ = seen.age + beyond_any_witness;
+        lane_.store.skip_age_to(greatest_lost_);
     }
     if (awaited_.erase(from) == 0) return;
     is_known_to_a_witness_ = is_known_to_a_witness_ || seen.age != 0;

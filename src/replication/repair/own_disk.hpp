@@ -37,7 +37,7 @@ private:
     LaneContext& lane_;
     std::map<BoxId, std::uint64_t> tell_from_;  // For each witness that has answered, the least age that it is told.
     std::set<BoxId> awaited_;
-    std::uint64_t greatest_lost_ = 0;
+    std::uint64_t greatest_lost_ = 0;  // No age up to this is news, since the loss that it shows is on record.
     bool records_witnesses_ = false;
     bool is_known_to_a_witness_ = false;
     bool holds_up_a_vote_ = false;  // Since it last asked.

@@ -70,6 +70,7 @@ void SimStore::read(ShardId shard, std::uint64_t ticket) {
         const BinPtr bin = shelf_.shelve(files.snapshot ? ByteView(*files.snapshot) : ByteView{});
         Holdings holdings{.snapshot_position = saved, .snapshot = bin->view(), .bin = bin};
         for (const Disk::StoredEntry& entry : files.entries) holdings.entries += entry.bytes;
+        holdings.high_water = files.high_water;
         holdings.may_lack_entries = files.furthest() < files.high_water;
         holdings.committed = files.committed;
         listener_.on_read(shard, ticket, std::move(holdings));
@@ -121,6 +122,7 @@ void SimStore::doubt(ShardId shard, Position until) {
 
 void SimStore::skip_age_to(std::uint64_t age) {
     disk_.ages[lane_].own = std::max(disk_.ages[lane_].own, age);
+    disk_.ages[lane_].told.write_off_through(age);
 }
 
 void SimStore::purge(const std::vector<Erasure>& erasures, ErasureNumber number) {
