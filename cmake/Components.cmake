@@ -28,12 +28,14 @@ endfunction()
 # The label lets `make test` run these apart from the others. Each must also say how many PROCESSORS it needs.
 set(TANDEM_CLUSTER_TEST LABELS cluster TIMEOUT 900)
 
-# The test of an open bug asserts the promise, and its failure is reported as a skip. It may pass too, since some bugs
-# show only now and then. The sanitized build leaves these tests out.
-set(TANDEM_KNOWN_BUG SKIP_RETURN_CODE 1)
+# tandem_missing_tests(NAME REASON): a test that fails, in place of those that this build cannot have.
+function(tandem_missing_tests name reason)
+    add_test(NAME ${name} COMMAND sh -c "echo '${reason}'; false")
+endfunction()
 
 # tandem_test(NAME DEPENDENCY... [OPTION VALUE]...): the GoogleTest program NAME_test, from this folder's *_test.cpp
-# files. A suite whose name begins with KnownBug is expected to fail. The options are for programs that start clusters:
+# files. The sanitized build leaves out the suites of open bugs, whose names begin with KnownBug.
+# The options are for programs that start clusters:
 #   CORES N       The cores that a case has to itself, 2 by default. Under sanitizers it gets two more.
 #                 A cluster takes a starved box for a dead one, so give at least twice what `make test` says it uses.
 #   UNITS FILTER  These cases start no cluster.
@@ -75,7 +77,7 @@ function(tandem_test name)
                          TEST_FILTER "*-KnownBug*:DISABLED_*:${together}${test_ALONE}:${test_HEAVY}:${test_UNITS}:${test_TIMED}"
                          PROPERTIES ${properties})
     if(NOT TANDEM_SANITIZE)
-        gtest_discover_tests(${name}_test ${discovery} TEST_FILTER KnownBug* PROPERTIES ${properties} ${TANDEM_KNOWN_BUG})
+        gtest_discover_tests(${name}_test ${discovery} TEST_FILTER KnownBug* PROPERTIES ${properties})
     endif()
     if(test_UNITS)
         gtest_discover_tests(${name}_test ${discovery} TEST_FILTER ${test_UNITS} PROPERTIES TIMEOUT 900)

@@ -16,19 +16,17 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
-from xml.etree import ElementTree
 
 from job import STARTING, create_pool
 from room import describe_lack_of_room
 from schedule import JOB, Test, list_tests, read_usage, without_dear_ones, write_long_tests, write_schedule
+from verdicts import Outcome, Verdict, read_verdicts
 
 ROOT = Path(__file__).resolve().parents[2]
 RESULTS = ROOT / "build-gate"
 FAILED = RESULTS / "failed.txt"  # The tests that failed when they last ran.
 BUILDS = {"plain": ROOT / "build", "sanitized": ROOT / "build-sanitize"}
-# How GoogleTest, a fault scenario, Python's unittest and a sanitizer begin a complaint.
-COMPLAINT = re.compile(r"^(.*: Failure$|BROKEN |FAIL: |ERROR: |.*(Sanitizer|runtime error): )", re.MULTILINE)
-COMPLAINT_LENGTH = 900
+KEPT_OUTPUT_BYTES = 1 << 20  # CTest would keep too little of a test that passes to show a skip among its cases.
 
 
 @dataclass(frozen=True)
@@ -58,25 +56,6 @@ def clock(seconds: float) -> str:
     return f"{int(seconds) // 60}:{int(seconds) % 60:02}"
 
 
-def read_outcomes(junit: Path) -> dict[str, str]:
-    def outcome(case: ElementTree.Element) -> str:
-        if case.get("status") == "run":
-            return "passed"
-        # CTest also calls a test skipped if it could not be started.
-        chose_to_skip = any(skip.attrib["message"].startswith("SKIP_") for skip in case.iter("skipped"))
-        return "skipped" if chose_to_skip or case.get("status") == "disabled" else "failed"
-
-    return {case.attrib["name"]: outcome(case) for case in ElementTree.parse(junit).iter("testcase")}
-
-
-def read_first_complaint(junit: Path, test: str) -> str:
-    """The end of the test's output, if it has no complaint of a known form."""
-    case = next(case for case in ElementTree.parse(junit).iter("testcase") if case.attrib["name"] == test)
-    output = case.findtext("system-out", "")
-    found = COMPLAINT.search(output)
-    return output[found.start() if found else -COMPLAINT_LENGTH:][:COMPLAINT_LENGTH].rstrip()
-
-
 class Gate:
     def __init__(self, options: Options) -> None:
         self.options = options
@@ -91,8 +70,7 @@ class Gate:
         self.began = time.monotonic()
         self.phases: list[Phase] = []
         self.tests: list[Test] = []
-        self.outcomes: dict[str, str] = {}
-        self.complaints: dict[str, str] = {}
+        self.verdicts: dict[str, Verdict] = {}
         self.remarks: list[str] = []
 
     def run_phase(self, name: str, *command: str | Path, pooled: bool = True) -> bool:
@@ -115,11 +93,12 @@ class Gate:
         write_schedule(folder, tests, self.test_usage)
         parallel = self.jobs if pooled else len(os.sched_getaffinity(0))
         self.run_phase(name, "ctest", "--test-dir", folder, "--parallel", str(parallel), "--output-on-failure",
-                       "--no-label-summary", "--output-junit", folder / "junit.xml", pooled=pooled)
-        for test, outcome in read_outcomes(folder / "junit.xml").items():
-            self.outcomes[test] = outcome
-            if outcome == "failed":
-                self.complaints[test] = read_first_complaint(folder / "junit.xml", test)
+                       "--no-label-summary", "--test-output-size-passed", str(KEPT_OUTPUT_BYTES),
+                       "--output-junit", folder / "junit.xml", pooled=pooled)
+        self.verdicts.update(read_verdicts(folder / "junit.xml"))
+
+    def tests_with(self, outcome: Outcome) -> list[str]:
+        return [name for name, verdict in self.verdicts.items() if verdict.outcome is outcome]
 
     def build(self, build: str) -> bool:
         sanitized = build == "sanitized"
@@ -176,7 +155,7 @@ class Gate:
         self.run_tests("cluster tests", cluster_tests, pooled=False)
 
     def write_results(self) -> None:
-        failed = (self.failed_before - self.outcomes.keys()) | self.complaints.keys()
+        failed = (self.failed_before - self.verdicts.keys()).union(self.tests_with(Outcome.FAILED))
         FAILED.write_text("".join(f"{name}\n" for name in sorted(failed)))
         if self.test_usage.exists():
             write_long_tests(self.results / "long-tests.tsv", read_usage(self.test_usage))
@@ -202,15 +181,19 @@ class Gate:
 
     def print_verdict(self) -> bool:
         # Last, since a service that runs the gate may keep only the end of its output.
-        for name, complaint in self.complaints.items():
-            print(f"{complaint}\nFAILED: {name}")
+        for name in self.tests_with(Outcome.BUG_HID):
+            print(f"{name} passed. If its bug is cured, make it an ordinary test and delete its row from the README.")
+        for name in self.tests_with(Outcome.FAILED):
+            print(f"{self.verdicts[name].complaint}\nFAILED: {name}")
         for remark in self.remarks:
             print(remark)
-        counts = Counter(self.outcomes.values())
-        print(f"{counts['passed']} passed, {counts['failed']} failed, {counts['skipped']} skipped")
+        counts = Counter(verdict.outcome for verdict in self.verdicts.values())
+        print(f"Of the skipped tests, {counts[Outcome.BUG_SHOWED]} have shown a known bug.")
+        print(f"{counts[Outcome.PASSED] + counts[Outcome.BUG_HID]} passed, {counts[Outcome.FAILED]} failed, "
+              f"{counts[Outcome.SKIPPED] + counts[Outcome.BUG_SHOWED]} skipped")
         if failed_phases := [phase.name for phase in self.phases if not phase.passed]:
             print(f"The gate has failed, in: {', '.join(failed_phases)}")
-        return bool(self.outcomes) and not failed_phases and not counts["failed"]
+        return bool(self.verdicts) and not failed_phases and not counts[Outcome.FAILED]
 
 
 def parse_options() -> Options:

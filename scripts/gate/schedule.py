@@ -118,7 +118,9 @@ def in_starting_order(tests: list[Test]) -> list[Test]:
 
 
 def properties_in_schedule(test: Test, rank: int, core_count: int) -> dict[str, Any]:
-    properties = test.properties | {"COST": rank}
+    # These would have CTest call a test skipped that went on to fail. verdicts.py finds the skips.
+    properties = {name: value for name, value in test.properties.items() if not name.startswith("SKIP_")}
+    properties["COST"] = rank
     # The wait for a slot in the pool is no part of a test's time.
     properties |= {"TIMEOUT": 0, "TIMEOUT_AFTER_MATCH": [str(properties.get("TIMEOUT", 900)), STARTING]}
     if test.needs_cluster and not test.runs_alone:

@@ -2,6 +2,7 @@
 #include <future>
 #include <thread>
 
+#include "support/known_bug.hpp"
 #include "support/outcomes.hpp"
 #include "support/test_cluster.hpp"
 
@@ -244,7 +245,9 @@ TEST(KnownBugLastCopy, IsKeptByReplacedBoxesThatReturnWhileNoMemberLives) {
     ASSERT_TRUE(eventually([&] { return cluster.tandem({"recover", "b1", "b2", "b3", "b4", "--yes"}).status == 0; }));
     cluster.wait_healthy();
     const std::string left = cluster.tandem({"export", "tally/"}).out;
-    for (const std::string& name : on_returning_boxes) ASSERT_THAT(left, testing::HasSubstr('"' + name + '"'));
+    std::erase_if(on_returning_boxes,
+                  [&](const std::string& name) { return left.find('"' + name + '"') != std::string::npos; });
+    KNOWN_BUG(EXPECT_THAT(on_returning_boxes, testing::IsEmpty()) << "are gone");
 }
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include "io/etcd/site_etcd.hpp"
 #include "services/http_service.hpp"
 #include "support/eventually_answered.hpp"
+#include "support/known_bug.hpp"
 #include "support/outcomes.hpp"
 #include "support/test_cluster.hpp"
 
@@ -408,7 +409,7 @@ TEST_F(KnownBugUnsteadyEtcd, ThatStallsEveryThirdRequestLetsAMajorityBeNamedAsGo
         answer = left.call({"POST", "/v1/recover", R"({"gone":["b0","b1"]})"}, patience);
         return answer.body.find("is running, so it is not gone") == std::string::npos;
     }));
-    EXPECT_TRUE(answer.ok()) << answer.body;
+    KNOWN_BUG(EXPECT_TRUE(answer.ok()) << answer.body);
 }
 
 TEST_F(UnhelpfulEtcd, OneThatIsFullIsNotFlooded) {

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "support/known_bug.hpp"
+
 namespace tandem {
 namespace {
 
@@ -48,7 +50,7 @@ TEST(KnownBugLossyBox, IsBlamedThoughItsOwnReportIsOld) {
             {.waiting = 3, .awaited = 1, .length = 101ms, .may_blame_waiter = false},
             {lossy, sound, 104ms},
             {lossy, sound, 169ms}};
-        EXPECT_EQ(likelier_culprit(troubles[0], troubles, map), lossy);
+        KNOWN_BUG(EXPECT_EQ(likelier_culprit(troubles[0], troubles, map), lossy));
     }
 }
 

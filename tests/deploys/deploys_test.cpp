@@ -8,6 +8,7 @@
 #include "module/module.hpp"
 #include "module/numbered_enums.hpp"
 #include "support/eventually.hpp"
+#include "support/known_bug.hpp"
 #include "support/outcomes.hpp"
 #include "support/test_cluster.hpp"
 
@@ -159,7 +160,7 @@ TEST_F(KnownBugOldModules, ThatNothingNeedsLeaveTheDisk) {
         ASSERT_TRUE(answer.ok()) << answer.body;
     }
     const std::filesystem::directory_iterator files(cluster.data(0) / "modules");
-    EXPECT_LT(std::ranges::distance(files), deploys);
+    KNOWN_BUG(EXPECT_LT(std::ranges::distance(files), deploys));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "etcd/seat_world.hpp"
+#include "support/known_bug.hpp"
 
 namespace tandem::etcd {
 namespace {
@@ -20,7 +21,7 @@ TEST_F(KnownBugSeats, ARestartBesideTwoSilentBoxesKeepsTheQuorum) {
     world.kill(2);
     world.start(2);
     world.run_for(20s);
-    EXPECT_THAT(world.voters(), testing::Contains(2));
+    KNOWN_BUG(EXPECT_THAT(world.voters(), testing::Contains(2)));
 }
 
 }  // namespace

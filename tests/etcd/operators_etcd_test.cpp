@@ -7,6 +7,7 @@
 #include "cluster/coordinator/changes.hpp"
 #include "cluster/map/map_codec.hpp"
 #include "io/etcd/seats.hpp"
+#include "support/known_bug.hpp"
 
 namespace tandem::etcd {
 namespace {
@@ -227,7 +228,7 @@ TEST_F(KnownBugOperatorsEtcd, TwoRestartsInItsOutageNeedNoDeadBox) {
     start({2, 3});
     without_etcd = {};
     run_for(20s);
-    EXPECT_TRUE(records_all());
+    KNOWN_BUG(EXPECT_TRUE(records_all()));
 }
 
 TEST(MapOfAnotherOrigin, IsForeignWhateverItsVersion) {

@@ -1,5 +1,6 @@
 #include "fixture.hpp"
 #include "gateway/http/http_consent.hpp"
+#include "support/known_bug.hpp"
 
 namespace tandem {
 namespace {
@@ -27,7 +28,7 @@ TEST_F(KnownBugSilentProxy, ACommandThatItDelaysUndoesNoLaterOne) {
     ASSERT_TRUE(insist(held_by_proxy).ok());  // Its client has given up on the proxy, and gone to a box.
     ASSERT_TRUE(insist(creation).ok());
     std::ignore = insist(held_by_proxy);
-    EXPECT_TRUE(insist({"GET", target}).ok());
+    KNOWN_BUG(EXPECT_TRUE(insist({"GET", target}).ok()));
 }
 
 TEST(Balancers, AreKnownByTheNameThatWasDialled) {

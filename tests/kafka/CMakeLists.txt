@@ -1,4 +1,5 @@
 if(NOT TARGET tandem_kafka)
+    tandem_missing_tests(kafka.IsBuilt "Run make librdkafka, and build again.")
     return()
 endif()
 

@@ -6,6 +6,7 @@
 
 #include "kafka/mock_registry.hpp"
 #include "kafka/plant_rig.hpp"
+#include "support/known_bug.hpp"
 #include "tools/kafka/avro/decoder.hpp"
 #include "tools/kafka/avro/registry.hpp"
 
@@ -191,7 +192,8 @@ TEST(KnownBugAvroUnits, ARecordFromBeforeADeployKeepsTheUnitOfItsTime) {
     const kafka::avro::Framed bill = kafka::avro::unframe(value).value_or(kafka::avro::Framed{});
     const std::string schema = registry.at(bill.schema_id).second;
     const bool is_in_millis = schema.find("timestamp-millis") != std::string::npos;
-    EXPECT_EQ(kafka::avro::Decoder(schema).to_json(bill.value), is_in_millis ? R"({"at":1000})" : R"({"at":1000000})");
+    KNOWN_BUG(EXPECT_EQ(kafka::avro::Decoder(schema).to_json(bill.value),
+                        is_in_millis ? R"({"at":1000})" : R"({"at":1000000})"));
 }
 
 TEST_F(KafkaAvro, TheRecordsTimeReplacesThatOfItsValue) {

@@ -6,6 +6,7 @@
 
 #include "runtime/family.hpp"
 #include "runtime/fixture.hpp"
+#include "support/known_bug.hpp"
 
 namespace tandem::rig {
 namespace {
@@ -142,7 +143,7 @@ TEST_F(KnownBugLargeShard, SplitsWithoutRewritingAWholeBacklogInOneEntry) {
     std::size_t rewritten = 0;
     for (const runtime::BlockPtr& block : backlog.blocks())
         rewritten += block->made_in == warm.parent.position.index ? block->bytes : 0;
-    EXPECT_LT(rewritten, backlog.bytes() / 2);
+    KNOWN_BUG(EXPECT_LT(rewritten, backlog.bytes() / 2));
 }
 
 TEST_F(KnownBugLargeShard, WakesALargeStateOverSeveralEntries) {
@@ -150,7 +151,7 @@ TEST_F(KnownBugLargeShard, WakesALargeStateOverSeveralEntries) {
     pass(10s, 200ms);
     file->bytes_read = 0;
     run(names[0], {{add, 1}});
-    EXPECT_LT(file->bytes_read, 6'000'000);
+    KNOWN_BUG(EXPECT_LT(file->bytes_read, 6'000'000));
 }
 
 using KnownBugLargeState = ColdShard;
@@ -158,7 +159,7 @@ using KnownBugLargeState = ColdShard;
 TEST_F(KnownBugLargeState, IsConvertedOverSeveralEntries) {
     run(names[0], {{grow, 12'000'000}});
     request(request::Prepare{second_version, 1});
-    EXPECT_TRUE(is<answer::Unfinished>(ask(request::Switch{second_version, 1})));
+    KNOWN_BUG(EXPECT_TRUE(is<answer::Unfinished>(ask(request::Switch{second_version, 1}))));
 }
 
 TEST_F(KnownBugLargeShard, IsBackedUpWithoutASecondCopyInMemoryThoughEveryStateChanges) {
@@ -169,7 +170,7 @@ TEST_F(KnownBugLargeShard, IsBackedUpWithoutASecondCopyInMemoryThoughEveryStateC
     request(request::OpenCut{CutId{1}});
     request(request::AdvanceCut{CutId{1}, CutStep::take});
     for (const std::string& name : names) run(name, {{add, 1}});
-    EXPECT_LT(used.resident(), before + count * ballast / 2);
+    KNOWN_BUG(EXPECT_LT(used.resident(), before + count * ballast / 2));
 }
 
 TEST_F(ColdShard, LetsProcessesRestThatAreHeldAndFiresTheirTimersAfterwards) {

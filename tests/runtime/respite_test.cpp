@@ -2,6 +2,7 @@
 #include "runtime/execute/activity.hpp"
 #include "runtime/family.hpp"
 #include "runtime/fixture.hpp"
+#include "support/known_bug.hpp"
 
 namespace tandem::rig {
 namespace {
@@ -84,7 +85,7 @@ using KnownBugManyLoops = ManyLoops;
 TEST_F(KnownBugManyLoops, OnMessagesThatDifferLetASoundProcessRunThatHandler) {
     foresee_loops(/*alike=*/false);
     ASSERT_EQ(give_each_an_input(/*alike=*/false), 2);
-    EXPECT_TRUE(is<answer::Saved>(rig.run(bystander, {{add, 100}})));
+    KNOWN_BUG(EXPECT_TRUE(is<answer::Saved>(rig.run(bystander, {{add, 100}}))));
 }
 
 using PuttingOff = Story;

@@ -5,6 +5,7 @@
 #include "protocol/notice.hpp"
 #include "protocol/plain_ids.hpp"
 #include "runtime/rig.hpp"
+#include "support/known_bug.hpp"
 
 namespace tandem::rig {
 namespace {
@@ -119,11 +120,14 @@ struct RestoreAfterARecovery : testing::Test {
     Rig old;
     Rig emptied;
 
-    void restore_again() {
+    void hold_again() {
         old.run(name_on(shard), {{Verb::add, 1}});
         take_cut(old);
         ASSERT_TRUE(is<answer::Done>(emptied.ask(shard, request::KeepTables{})));
         ASSERT_TRUE(is<answer::Restoring>(emptied.ask(shard, request::Restore{RestoreStep::hold_again})));
+    }
+
+    void restore_again() {
         ASSERT_NO_FATAL_FAILURE(restore_cut(old, emptied));
         release(emptied);
         EXPECT_EQ(emptied.state(name_on(shard)).total, 1);
@@ -131,6 +135,7 @@ struct RestoreAfterARecovery : testing::Test {
 };
 
 TEST_F(RestoreAfterARecovery, FillsTheShardAgain) {
+    hold_again();
     restore_again();
 }
 
@@ -138,6 +143,8 @@ using KnownBugRestoreAfterARecovery = RestoreAfterARecovery;
 
 TEST_F(KnownBugRestoreAfterARecovery, FillsAShardThatWasGivenTheConsumers) {
     emptied.ask(shard, request::PutConsumer{{"c"}});
+    hold_again();
+    if (KNOWN_BUG(EXPECT_TRUE(is<answer::Restoring>(emptied.ask(shard, request::Restore{RestoreStep::begin}))))) return;
     restore_again();
 }
 

@@ -1,5 +1,6 @@
 // What a client has read stands, even if a handler would leave another state when it is run again.
 #include "runtime/fixture.hpp"
+#include "support/known_bug.hpp"
 
 namespace tandem::rig {
 namespace {
@@ -8,18 +9,18 @@ class ShownStates : public Story {
 protected:
     void TearDown() override {}  // The copies do differ.
 
-    void expect_state_to_outlast_a_blackout() {
+    std::int64_t change_of_a_shown_state_in_a_blackout() {
         rig.run(a, {{keep_unsteady}});
         const std::int64_t shown = rig.state(a).total;
         rig.run(a, {{add, 1000}});
         rig.restart(0);
-        EXPECT_EQ(rig.state(a).total, shown + 1000);
+        return rig.state(a).total - (shown + 1000);
     }
 };
 
 TEST_F(ShownStates, OutlastABlackoutAndTheDifferenceIsStillFound) {
     for (int event = 0; event < 20; ++event) rig.run(a, {});
-    expect_state_to_outlast_a_blackout();
+    EXPECT_EQ(change_of_a_shown_state_in_a_blackout(), 0);
     rig.pass(1s);
     EXPECT_THAT(rig.divergences, testing::Contains(testing::HasSubstr(a)));
 }
@@ -36,7 +37,7 @@ using KnownBugUnsteadyHandlers = ShownStates;
 
 TEST_F(KnownBugUnsteadyHandlers, ALargeStateThatWasReadOutlastsABlackout) {
     rig.run(a, {{grow, 5'000'000}});
-    expect_state_to_outlast_a_blackout();
+    KNOWN_BUG(EXPECT_EQ(change_of_a_shown_state_in_a_blackout(), 0));
 }
 
 // A transcript has no sends.
@@ -51,7 +52,7 @@ TEST_F(KnownBugUnsteadyHandlers, AMessageAgreesWithTheRecordOfItsEvent) {
     rig.restart(0);
     rig.stopped.clear();
     rig.pass(1s);
-    EXPECT_EQ(rig.state(b).total, 1);
+    KNOWN_BUG(EXPECT_EQ(rig.state(b).total, 1));
 }
 
 }  // namespace

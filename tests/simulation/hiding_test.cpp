@@ -1,6 +1,7 @@
 // What one failure costs clients when a shard has its spare, and which further failures the cluster then survives.
 #include "base/box_ids.hpp"
 #include "simulation/story.hpp"
+#include "support/known_bug.hpp"
 
 namespace tandem::sim {
 namespace {
@@ -119,7 +120,7 @@ TEST(KnownBugSpares, ABoxThatRestartsIsSentUnderATenthOfItsStateWithItsCheckpoin
     const std::uint64_t before = network.log_bytes_to(4) + network.bulk_bytes_to(4);
     story.cluster.start(4);
     story.cluster.run_for(3s);
-    EXPECT_LT(network.log_bytes_to(4) + network.bulk_bytes_to(4) - before, state / 10);
+    KNOWN_BUG(EXPECT_LT(network.log_bytes_to(4) + network.bulk_bytes_to(4) - before, state / 10));
 }
 
 TEST(ReturningBox, ReadsItsJournalAtLeisureWhileTheOthersServe) {

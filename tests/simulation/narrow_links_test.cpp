@@ -1,5 +1,6 @@
 // Links that are sound, but too narrow for what they are given at once.
 #include "simulation/story.hpp"
+#include "support/known_bug.hpp"
 
 namespace tandem::sim {
 namespace {
@@ -94,7 +95,7 @@ TEST(KnownBugNarrowLinks, ABurstInTheLogHoldsUpNoOtherProcessForFiveSeconds) {
     Story story(options);
     story.workload.start();
     log_a_burst(story, 4);
-    EXPECT_LT(story.finish(), 5s);
+    KNOWN_BUG(EXPECT_LT(story.finish(), 5s));
 }
 
 // Each input causes some six messages, and the shard takes inputs for longer than its channel keeps up with those.
@@ -110,7 +111,7 @@ TEST(KnownBugFullWindows, LetNoBacklogOfMessagesGrowBeyondFiveSeconds) {
         Story story(options, {.cells = 60, .gap = 4ms, .steps = 4});
         story.workload.start();
         story.cluster.run_for(10s);
-        EXPECT_LT(story.finish(), 5s) << "seed " << seed;
+        KNOWN_BUG(EXPECT_LT(story.finish(), 5s) << "seed " << seed);
     }
 }
 
@@ -137,14 +138,14 @@ TEST(KnownBugNarrowLinks, LargeReadsHoldUpNoInputForFiveSeconds) {
     Client& reader = story.client_at(story.member(1));
     for (std::size_t cell = 0; cell < twenty_megabytes.cells; ++cell) story.workload.read(reader, cell_name(cell));
     story.cluster.run_for(50ms);
-    EXPECT_TRUE(acknowledges_in_time(story, story.client_at(story.member(1))));
+    KNOWN_BUG(EXPECT_TRUE(acknowledges_in_time(story, story.client_at(story.member(1)))));
 }
 
 TEST(KnownBugNarrowLinks, TwoDeathsWithOneSpareHoldUpNoInputForFiveSeconds) {
     Story story(one_shard_on_narrow_links(1), twenty_megabytes);
     fill_slowly(story);
     for (const BoxId box : {story.member(0), story.member(1)}) story.cluster.power_off(box);
-    EXPECT_TRUE(acknowledges_in_time(story, story.workload.client(0)));
+    KNOWN_BUG(EXPECT_TRUE(acknowledges_in_time(story, story.workload.client(0))));
 }
 
 }  // namespace

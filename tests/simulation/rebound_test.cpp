@@ -4,6 +4,7 @@
 
 #include "base/box_ids.hpp"
 #include "simulation/story.hpp"
+#include "support/known_bug.hpp"
 
 namespace tandem::sim {
 namespace {
@@ -152,7 +153,7 @@ TEST(KnownBugRebound, ABurstCostsItsOwnTimeAndASecond) {
         const Duration usual = loaded.longest_wait_during(1s);
         loaded.burst(2s);
         loaded.cluster.run_for(2 * 2s + 1s);
-        ASSERT_TRUE(loaded.is_next_second_like(usual)) << seed;
+        if (KNOWN_BUG(EXPECT_TRUE(loaded.is_next_second_like(usual)) << seed)) return;
     }
 }
 

@@ -4,6 +4,7 @@
 #include "gateway/dispatch/deployer.hpp"
 #include "protocol/plain_ids.hpp"
 #include "simulation/bank_cluster.hpp"
+#include "support/known_bug.hpp"
 
 namespace tandem::sim {
 namespace {
@@ -317,7 +318,7 @@ void forget_past_drops(Cluster& cluster) {
     ASSERT_TRUE(cluster.run_until([&] { return cluster.map().since_10().past_drops.empty(); }));
 }
 
-void expect_no_parking_past_a_dropped_field(bool is_remembered) {
+void set_back_past_a_dropped_field(bool is_remembered, bool& is_parked) {
     Disaster disaster(5);
     disaster.deploy(disaster.cluster.add_module(Module::linked(&module_entry<&define_start_counter>)), 1);
     ASSERT_TRUE(disaster.starts("cell/a"));
@@ -326,18 +327,22 @@ void expect_no_parking_past_a_dropped_field(bool is_remembered) {
     if (!is_remembered) forget_past_drops(disaster.cluster);
     disaster.lose(0, earlier);
     disaster.recover();
-    disaster.client.call(0, request::Read{"cell/a"}, [](const answer::Any& answer) {
-        EXPECT_FALSE(std::get<answer::State>(answer).process.parked);
+    disaster.client.call(0, request::Read{"cell/a"}, [&](const answer::Any& answer) {
+        is_parked = static_cast<bool>(std::get<answer::State>(answer).process.parked);
     });
     EXPECT_TRUE(disaster.cluster.run_until([&] { return disaster.client.unanswered() == 0; }));
 }
 
 TEST(Recovering, AShardThatIsSetBackPastADroppedFieldParksNothing) {
-    expect_no_parking_past_a_dropped_field(/*is_remembered=*/true);
+    bool is_parked = true;
+    set_back_past_a_dropped_field(/*is_remembered=*/true, is_parked);
+    EXPECT_FALSE(is_parked);
 }
 
 TEST(KnownBugEarlierDrops, ParkNothingInAShardThatIsSetBackPastThem) {
-    expect_no_parking_past_a_dropped_field(/*is_remembered=*/false);
+    bool is_parked = true;
+    set_back_past_a_dropped_field(/*is_remembered=*/false, is_parked);
+    KNOWN_BUG(EXPECT_FALSE(is_parked));
 }
 
 TEST(Recovering, AShardThatIsSetBackIntoADeployWhichWasTurnedBackNeitherRunsNorAwaitsIt) {

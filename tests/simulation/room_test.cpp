@@ -2,6 +2,7 @@
 #include "base/box_ids.hpp"
 #include "cluster/health.hpp"
 #include "simulation/story.hpp"
+#include "support/known_bug.hpp"
 
 namespace tandem::sim {
 namespace {
@@ -175,13 +176,13 @@ TEST(Room, ASitesLossLeavesTheSoundBoxesAboutEqualWork) {
 TEST(Room, AShardThatFillsALaneByItselfStaysWhereItIs) {
     Options options = with_spares(0, with_boxes(3));
     options.shards = options.lanes = 1;
-    options.node_costs = {.cores = 4, .per_lane_kilobyte = 2000us};
+    options.node_costs = {.cores = 4, .per_lane_kilobyte = 1800us};
     Story story(options, {.cells = 40, .gap = 5ms});
     Cluster& cluster = story.cluster;
     const BoxId primary = story.member(0);
     story.workload.start();
     cluster.run_for(5s);
-    EXPECT_TRUE(cluster.run_until([&] { return cluster.host(primary)->lane(0).room().is_short(); }, 2s));
+    EXPECT_TRUE(cluster.host(primary)->lane(0).room().is_short());
     EXPECT_EQ(cluster.primaries_replaced(), 0);
 }
 
@@ -317,6 +318,16 @@ TEST(Room, ADeadBoxsBusyPrimariesAreSharedOutUntilItReturns) {
     bool has_one_back = false;
     for (int look = 0; look < 20 && !has_one_back; ++look) has_one_back = shards.primaries_after(500ms).contains(0);
     EXPECT_TRUE(has_one_back);
+    EXPECT_LT(shards.story.finish(), 150ms);
+}
+
+TEST(KnownBugReturningBox, GetsBothOfItsBusyShardsBackWithinFiveSeconds) {
+    TwoBusyShards shards(TwoBusyShards::with_slow_lanes());
+    shards.cluster.power_off(0);
+    shards.cluster.run_for(1s);
+    shards.primaries_after(8100ms);
+    shards.cluster.start(0);
+    KNOWN_BUG(EXPECT_THAT(shards.primaries_after(5s), testing::ElementsAre(0)));
     EXPECT_LT(shards.story.finish(), 150ms);
 }
 

@@ -1,6 +1,7 @@
 // Calls to an outside service while the boxes that make them, and those that hold their askers, fail.
 #include "services/payers.hpp"
 #include "simulation/story.hpp"
+#include "support/known_bug.hpp"
 
 namespace tandem::sim {
 namespace {
@@ -319,7 +320,7 @@ using KnownBugCallsWithOneName = CallsWithOneName;
 TEST_F(KnownBugCallsWithOneName, TakeTurnsWithNoPauseIfTheyDifferAndTheServiceIsSlow) {
     open_shop(1s);
     for (int item = 0; item < 40; ++item) order(item);
-    EXPECT_EQ(paid_after(60s), 40);
+    KNOWN_BUG(EXPECT_EQ(paid_after(60s), 40));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include "base/box_ids.hpp"
 #include "cluster/health.hpp"
 #include "simulation/story.hpp"
+#include "support/known_bug.hpp"
 
 namespace tandem::sim {
 namespace {
@@ -217,9 +218,10 @@ TEST(KnownBugThirdMember, ThatHasJustLeftASiteLetsThatSiteBeLost) {
             cluster.power_off(box);
         cluster.run_for(10s);
         cluster.end_faults();
-        EXPECT_LT(seconds(story.finish()), 5);
+        KNOWN_BUG(EXPECT_LT(seconds(story.finish()), 5));
         return;
     }
+    FAIL() << "no seed has crowded a site";
 }
 
 // On real machines, each split's snapshots and copies then compete with the repair and with the clients.
@@ -232,7 +234,7 @@ TEST(KnownBugLostSite, PutsOffTheSplitsThatNobodyHasAskedFor) {
     for (const BoxId box : boxes_of_site(story, 0)) cluster.power_off(box);
     story.workload.start();
     cluster.run_for(options.cluster_tuning.grace);  // Its repair has not even begun by then.
-    EXPECT_EQ(cluster.map().shard_count(), options.shards);
+    KNOWN_BUG(EXPECT_EQ(cluster.map().shard_count(), options.shards));
 }
 
 TEST(ALostSite, LeavesNoThirdMemberInAnotherAndGetsItsOwnBackWithAnyDisks) {

@@ -5,6 +5,7 @@
 
 #include "gateway/dispatch/cut_taker.hpp"
 #include "module/module.hpp"
+#include "support/known_bug.hpp"
 #include "tools/sim/cluster.hpp"
 
 namespace tandem::sim::toiling {
@@ -258,7 +259,7 @@ TEST(KnownBugSlowHandlers, ThatBeginAsTheirPrimaryDiesHoldUpOthersNoLonger) {
     const BoxId survivor = toilers.greet_members_from_a_survivor(20);
     toilers.begin_storm({static_cast<std::uint8_t>(Kind::messages), 20, 1, {cost.count()}});
     toilers.kill_primary_after(cost * 7 / 4);
-    EXPECT_LE(toilers.longest_wait_of_bystander(Greet{}, 4s, survivor), seconds(allowed_beside(cost)));
+    KNOWN_BUG(EXPECT_LE(toilers.longest_wait_of_bystander(Greet{}, 4s, survivor), seconds(allowed_beside(cost))));
 }
 
 // Each node leads one busy shard and follows another, so backups fall seconds behind. A split ends only once two of
@@ -296,7 +297,9 @@ double length_of_split_beside_slow_handlers(std::uint64_t seed) {
 
 // About one seed in twelve takes 8 or 16 s, since spares wait twice as long after each checkpoint that has not come.
 TEST(KnownBugSlowHandlers, ThatKeepBackupsBehindLetASplitEnd) {
-    for (std::uint64_t seed = 0; seed < 200; ++seed) ASSERT_LT(length_of_split_beside_slow_handlers(seed), 7) << seed;
+    for (std::uint64_t seed = 0; seed < 200; ++seed) {
+        if (KNOWN_BUG(EXPECT_LT(length_of_split_beside_slow_handlers(seed), 7) << seed)) return;
+    }
 }
 
 using DrawnSlowHandlers = testing::TestWithParam<int>;

@@ -1,7 +1,7 @@
 if(TANDEM_SANITIZE)
     return()
 elseif(NOT TARGET typescript)
-    add_test(NAME typescript.IsBuilt COMMAND sh -c "echo 'Run make engine, and build again.'; false")
+    tandem_missing_tests(typescript.IsBuilt "Run make engine, and build again.")
     return()
 endif()
 

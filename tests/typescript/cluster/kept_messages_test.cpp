@@ -1,4 +1,5 @@
 // A message that came before its `ctx.receive` is kept, and only a handler can take it away.
+#include "support/known_bug.hpp"
 #include "typescript/cluster/building.hpp"
 
 namespace tandem::support {
@@ -32,14 +33,15 @@ TEST(KnownBugKeptMessage, ThatMakesItsReceiverThrowCanBeSkipped) {
     ASSERT_TRUE(eventually([&] { return !cluster.inspect("bill/1").at("parked").is_null(); }));
     ASSERT_THAT(cluster.tandem({"resume", "bill/1", "--skip"}), prints());
     std::ignore = cluster.tandem({"send", "bill/1", "Split", "{}"});
-    EXPECT_EQ(cluster.inspect("bill/1").at("parked"), nullptr);
+    KNOWN_BUG(EXPECT_EQ(cluster.inspect("bill/1").at("parked"), nullptr));
 }
 
 TEST(KnownBugKeptMessage, ThatCannotBeConvertedCanBeDropped) {
     const TempFolder folder;
     TestCluster cluster({.module = build_bill(folder, "first", ""), .boxes = 3});
     keep_a_share_among_none(cluster);
-    EXPECT_THAT(cluster.tandem({"deploy", build_bill(folder, "second", "tip: Int"), "--drop", "Share"}), prints());
+    KNOWN_BUG(
+        EXPECT_THAT(cluster.tandem({"deploy", build_bill(folder, "second", "tip: Int"), "--drop", "Share"}), prints()));
 }
 
 }  // namespace

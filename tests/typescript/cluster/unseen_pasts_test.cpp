@@ -1,4 +1,5 @@
 // A deploy that changes a waiting handler's past must be refused, or else leave that handler right.
+#include "support/known_bug.hpp"
 #include "typescript/cluster/building.hpp"
 
 namespace tandem::support {
@@ -30,7 +31,7 @@ TEST(KnownBugUnseenPast, AWriteIsAddedToAnObjectThatTheProcessHadBriefly) {
     cluster.send("shop/1", "Buy", "{}");
     std::ignore = cluster.tandem({"deploy", build_shop(folder, "second", "cart.cents += 20;")});
     cluster.send("shop/1", "Refund", "{}");
-    EXPECT_EQ(cluster.state("shop/1").at("owed").to_number<double>(), 0);
+    KNOWN_BUG(EXPECT_EQ(cluster.state("shop/1").at("owed").to_number<double>(), 0));
 }
 
 }  // namespace

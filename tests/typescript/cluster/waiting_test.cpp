@@ -1,4 +1,5 @@
 // TypeScript processes on a real cluster, where a node times each step.
+#include "support/known_bug.hpp"
 #include "typescript/cluster/building.hpp"
 
 namespace tandem::support {
@@ -46,7 +47,7 @@ TEST(KnownBugPackage, ThatFillsACacheWorksUndeclared) {
         })";
     TestCluster cluster({.module = build(folder, "crier", source), .boxes = 3});
     cluster.send("crier/1", "Say", R"({"text":"news"})");
-    EXPECT_EQ(cluster.state("crier/1").at("said"), "NEWS");
+    KNOWN_BUG(EXPECT_EQ(cluster.state("crier/1").at("said"), "NEWS"));
 }
 
 }  // namespace
