@@ -11,6 +11,7 @@
 #include "cluster/liveness/roster.hpp"
 #include "cluster/map/map_codec.hpp"
 #include "cluster/map/map_holder.hpp"
+#include "cluster/map/offered_protocol.hpp"
 
 namespace tandem {
 namespace {
@@ -182,6 +183,7 @@ private:
                                           (!must_probe() || reaches_all(now)),
                                  .fails_trial = fails_trial(now),
                                  .disk_stall = map_stall(now)};
+        seen.equipment = as_offered_to(*maps_.newest(), config_.equipment);
         for (const BoxId box : neighbours()) {
             const Instant deadline = detector_.deadline(box, now);
             // A box on trial names all that keep it out, even one that it has never heard.

@@ -7,6 +7,8 @@
 #include <set>
 #include <utility>
 
+#include "cluster/map/offered_protocol.hpp"
+
 #include "cluster/map/shard_edits.hpp"
 #include "cluster/tuning.hpp"
 
@@ -174,13 +176,13 @@ void advise(const Map& map, std::size_t serving, Health& health) {
 ProgramSurvey survey_programs(const Map& map) {
     ProgramSurvey survey{map.protocol};
     for (const Box& box : map.boxes) {
-        if (box.counts() && can_run(box.equipment.protocol, map.protocol))
-            survey.newest = std::max(survey.newest, box.equipment.protocol);
+        const Protocol newest = newest_protocol_of(box.equipment);
+        if (box.counts() && can_run(newest, map.protocol)) survey.newest = std::max(survey.newest, newest);
     }
     for (const Box& box : map.boxes) {
         // A drained box may be started again, or be in the middle of its restart.
         const bool may_serve = box.counts() || (box.incarnation != 0 && box.state != BoxState::removed);
-        if (may_serve && survey.newest > map.protocol && box.equipment.protocol != survey.newest)
+        if (may_serve && survey.newest > map.protocol && newest_protocol_of(box.equipment) != survey.newest)
             survey.behind.push_back(box.name);
     }
     return survey;

@@ -8,6 +8,7 @@
 #include "base/box_ids.hpp"
 #include "cluster/health.hpp"
 #include "cluster/lost_shard_alert.hpp"
+#include "cluster/map/offered_protocol.hpp"
 #include "control/backlog_json.hpp"
 #include "control/figures_json.hpp"
 #include "control/history/milestone_json.hpp"
@@ -415,7 +416,7 @@ private:
                               {"port", box.port},
                               {"zone", text_or_null(box.zone)},
                               {"version", text_or_null(box.equipment.version)},
-                              {"protocol", box.equipment.protocol},
+                              {"protocol", newest_protocol_of(box.equipment)},
                               {"counts", box.counts()},
                               {"set_aside", box.is_set_aside()},
                               {"since_ms", whole_ms(box.since.time_since_epoch())},

@@ -13,9 +13,9 @@ TEST_P(OldFolders, AreRefusedAndLeftAsTheyWere) {
 
 TEST_P(OldFolders, AreRolledOnceThePreviousReleaseHasBeenPrepared) {
     start_all(previous_program_of_build());
-    ASSERT_THAT(command({"upgrade"}), prints(fmt::format("protocol {}", newest_protocol - 1)));
+    ASSERT_THAT(command({"upgrade"}), prints(fmt::format("protocol {}", oldest_protocol)));
     // That upgrade has changed only the map.
-    ASSERT_TRUE(eventually([&] { return stored_map(0)->protocol == newest_protocol - 1; }));
+    ASSERT_TRUE(eventually([&] { return stored_map(0)->protocol == oldest_protocol; }));
     cluster().stop_all();
     expect_refused_and_unchanged(0);
 
@@ -60,7 +60,7 @@ TEST_P(OldFolders, AreMigratedWithoutABoxThatIsDownWhichFollowsLater) {
     const std::vector<BoxId> others{0, 2, 3, 4, 5};
     for (const BoxId box : others) {  // As if it had been down ever since its own release ran.
         Map map = *stored_map(box);
-        map.boxes[absent].equipment.protocol = newest_protocol - 2;
+        map.boxes[absent].equipment.protocol = oldest_protocol - 1;
         MapJournal(cluster().data(box), cluster().config(box)).write(encode_map(map));
     }
 
@@ -78,7 +78,7 @@ TEST_P(OldFolders, AreMigratedWithoutABoxThatIsDownWhichFollowsLater) {
 TEST_P(OldFolders, AreMigratedThoughEveryStepIsInterrupted) {
     const auto has_raised_protocol = [&] {
         const MapPtr map = stored_map(0);
-        return map && map->protocol == newest_protocol - 1;
+        return map && map->protocol == oldest_protocol;
     };
     std::uint64_t version = 0;
     const auto has_new_order = [&] {

@@ -138,8 +138,7 @@ protected:
     }
 
     static bool is_of_0_4() { return release() == "0.4.0"; }
-    static bool is_of_this_release() { return release() == program_version(); }
-    static bool is_old() { return release() != previous_version && !is_of_this_release(); }
+    static bool is_old() { return release() < previous_version; }
     static std::string release() {
         if (GetParam() == "format-2") return "0.4.0";
         return GetParam() == "format-3" ? "0.5.0" : GetParam().substr(GetParam().find('-') + 1);
@@ -167,7 +166,7 @@ protected:
     static void expect_migrated(std::list<Program> runs) {
         for (Program& run : runs) EXPECT_THAT(run.finish(), prints("can open the data"));
     }
-    // A folder of this release or the previous one must open without it.
+    // A folder of 0.6.1 or later must open without it.
     void migrate_if_old() {
         if (!is_old()) return;
         ASSERT_THAT(run_tandem({"migrate", "--dir", folder()}), prints("Migrated."));
@@ -201,9 +200,9 @@ protected:
         }
         if (!is_of_0_4()) expect_what_format_3_added();
         expect_ledgers();
-        // The boxes of an earlier release can still go back to the previous one.
+        // The boxes can still go back.
         EXPECT_EQ(client().get("/v1/status").at("protocol"),
-                  is_of_this_release() ? newest_protocol : newest_protocol - 1);
+                  release() <= previous_version ? oldest_protocol : protocol_of_0_7);
         EXPECT_THAT(serialize(client().get("/v1/tokens")), HasSubstr("consoles"));
         for (const BoxId box : cluster().boxes()) {
             const std::string identity = os::read_file(cluster().data(box) / "lane-0/identity");

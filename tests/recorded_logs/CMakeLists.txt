@@ -1,4 +1,4 @@
-add_library(tandem_test_transcript STATIC transcript.cpp)
+add_library(tandem_test_transcript STATIC frame_shapes.cpp transcript.cpp)
 target_include_directories(tandem_test_transcript PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(tandem_test_transcript PUBLIC tandem_replication tandem_runtime)
 

@@ -9,6 +9,7 @@
 #include "cluster/map/map_codec.hpp"
 #include "control/map_journal.hpp"
 #include "io/storage/offline.hpp"
+#include "recorded_logs/frame_shapes.hpp"
 #include "recorded_logs/transcript.hpp"
 #include "replication/repair/chain.hpp"
 #include "runtime/deploy/module_folder.hpp"
@@ -82,6 +83,7 @@ void extract(const std::filesystem::path& data, const std::filesystem::path& clu
     const Start start{map->first_shard_count(), parse_module_hash(map->modules.first)};
     std::filesystem::create_directories(cluster);
     os::replace_file(cluster / "start", wire::encode(start));
+    os::replace_file(cluster.parent_path() / "frames", list_frame_shapes());
     auto missing_events = every_kind<event::Any>();
     auto missing_requests = every_kind<request::Any>();
     for (ShardId shard = 0; shard < map->shard_count(); ++shard) {

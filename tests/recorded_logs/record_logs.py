@@ -187,6 +187,15 @@ def park_and_press(cluster: Cluster) -> None:
     cluster.tandem("kill", "--all", "player/tight")
 
 
+def crowd(cluster: Cluster) -> None:
+    """Keeps the players so busy that inputs, messages and timers all have to wait for their turn."""
+    for wave in range(4):
+        deal(cluster)
+        cluster.send(*((f"player/{n}", kind, body) for _ in range(12) for n in range(22, 30)
+                       for kind, body in [("Toil", {}), ("Play", {"moves": 2})]))
+        cluster.send(*((f"dealer/busy{wave}{n}", "Open", {"rounds": 1}) for n in range(2)))  # Each sends many Toils.
+
+
 def first_life(cluster: Cluster, next_module: Path, backup: Path) -> None:
     cluster.call("PUT", "consumers/auditor", {"prefix": "player/2"})
     cluster.call("PUT", "consumers/passing", {"prefix": "player/", "types": ["Word"]})
@@ -213,6 +222,7 @@ def first_life(cluster: Cluster, next_module: Path, backup: Path) -> None:
     wager(cluster)
     deal(cluster)
     cluster.tandem("backup", "--to", backup)
+    crowd(cluster)
     deal(cluster)
     cluster.pause(7, 1, 2)  # Long enough to be logged as an outage.
     park_and_press(cluster)

@@ -45,11 +45,11 @@ protected:
     const std::string c = name_on(2);
 };
 
-// For a story that holds under the rules of either protocol.
+// For a story that holds under the rules of each protocol.
 class StoryOfBoth : public Story, public testing::WithParamInterface<Protocol> {
 protected:
     StoryOfBoth() : Story(GetParam()) {}
 };
-inline const auto both_protocols = testing::Values(oldest_protocol, newest_protocol);
+inline const auto both_protocols = testing::Values(oldest_protocol, protocol_of_0_7, newest_protocol);
 
 }  // namespace tandem::rig

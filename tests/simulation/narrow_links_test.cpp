@@ -95,7 +95,7 @@ TEST(KnownBugNarrowLinks, ABurstInTheLogHoldsUpNoOtherProcessForFiveSeconds) {
     Story story(options);
     story.workload.start();
     log_a_burst(story, 4);
-    KNOWN_BUG(EXPECT_LT(story.finish(), 5s));
+    KNOWN_BUG(EXPECT_LT(story.finish_however_long_clients_wait(), 5s));
 }
 
 // Each input causes some six messages, and the shard takes inputs for longer than its channel keeps up with those.
@@ -111,7 +111,7 @@ TEST(KnownBugFullWindows, LetNoBacklogOfMessagesGrowBeyondFiveSeconds) {
         Story story(options, {.cells = 60, .gap = 4ms, .steps = 4});
         story.workload.start();
         story.cluster.run_for(10s);
-        KNOWN_BUG(EXPECT_LT(story.finish(), 5s) << "seed " << seed);
+        KNOWN_BUG(EXPECT_LT(story.finish_however_long_clients_wait(), 5s) << "seed " << seed);
     }
 }
 
@@ -134,6 +134,7 @@ bool acknowledges_in_time(Story& story, Client& client) {
 
 TEST(KnownBugNarrowLinks, LargeReadsHoldUpNoInputForFiveSeconds) {
     Story story(one_shard_on_narrow_links(2), twenty_megabytes);
+    story.promise_no_pause();  // The marked assertion judges that.
     fill_slowly(story);
     Client& reader = story.client_at(story.member(1));
     for (std::size_t cell = 0; cell < twenty_megabytes.cells; ++cell) story.workload.read(reader, cell_name(cell));
@@ -143,6 +144,7 @@ TEST(KnownBugNarrowLinks, LargeReadsHoldUpNoInputForFiveSeconds) {
 
 TEST(KnownBugNarrowLinks, TwoDeathsWithOneSpareHoldUpNoInputForFiveSeconds) {
     Story story(one_shard_on_narrow_links(1), twenty_megabytes);
+    story.promise_no_pause();  // The marked assertion judges that.
     fill_slowly(story);
     for (const BoxId box : {story.member(0), story.member(1)}) story.cluster.power_off(box);
     KNOWN_BUG(EXPECT_TRUE(acknowledges_in_time(story, story.workload.client(0))));

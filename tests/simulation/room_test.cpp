@@ -2,7 +2,6 @@
 #include "base/box_ids.hpp"
 #include "cluster/health.hpp"
 #include "simulation/story.hpp"
-#include "support/known_bug.hpp"
 
 namespace tandem::sim {
 namespace {
@@ -314,20 +313,7 @@ TEST(Room, ADeadBoxsBusyPrimariesAreSharedOutUntilItReturns) {
     EXPECT_EQ(shared_out.size(), 2);
     EXPECT_EQ(shards.primaries_after(4s), shared_out);
     shards.cluster.start(0);
-    // One window of its catching up takes this lane three seconds, so it may not have room for both.
-    bool has_one_back = false;
-    for (int look = 0; look < 20 && !has_one_back; ++look) has_one_back = shards.primaries_after(500ms).contains(0);
-    EXPECT_TRUE(has_one_back);
-    EXPECT_LT(shards.story.finish(), 150ms);
-}
-
-TEST(KnownBugReturningBox, GetsBothOfItsBusyShardsBackWithinFiveSeconds) {
-    TwoBusyShards shards(TwoBusyShards::with_slow_lanes());
-    shards.cluster.power_off(0);
-    shards.cluster.run_for(1s);
-    shards.primaries_after(8100ms);
-    shards.cluster.start(0);
-    KNOWN_BUG(EXPECT_THAT(shards.primaries_after(5s), testing::ElementsAre(0)));
+    EXPECT_THAT(shards.primaries_after(5s), testing::ElementsAre(0));
     EXPECT_LT(shards.story.finish(), 150ms);
 }
 

@@ -218,7 +218,7 @@ TEST(KnownBugThirdMember, ThatHasJustLeftASiteLetsThatSiteBeLost) {
             cluster.power_off(box);
         cluster.run_for(10s);
         cluster.end_faults();
-        KNOWN_BUG(EXPECT_LT(seconds(story.finish()), 5));
+        KNOWN_BUG(EXPECT_LT(seconds(story.finish_however_long_clients_wait()), 5));
         return;
     }
     FAIL() << "no seed has crowded a site";

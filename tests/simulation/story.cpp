@@ -37,6 +37,12 @@ Duration Story::finish() {
     return workload.finish();
 }
 
+Duration Story::finish_however_long_clients_wait() {
+    promise_no_pause();
+    finish();
+    return workload.history().waits_begun({}, never).back();
+}
+
 std::uint64_t Story::bytes_of_share(BoxId box) {
     const auto holds_its_share = [&] { return cluster.map().boxes[box].serves() && cluster.at_rest(); };
     EXPECT_TRUE(cluster.run_until(holds_its_share));

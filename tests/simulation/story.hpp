@@ -22,6 +22,8 @@ struct Story {
     void settle();
     // Ends the workload, expects every promise to have held, and returns the longest wait.
     Duration finish();
+    // Likewise, for a test that judges that wait by itself.
+    Duration finish_however_long_clients_wait();
     // What it costs to copy that box's share of the state once. It empties the box to find out, so call it last.
     std::uint64_t bytes_of_share(BoxId box);
     // For a story that destroys more disks than any promise covers, and that cannot be finished.

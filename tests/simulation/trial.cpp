@@ -122,8 +122,8 @@ Outcome run_trial(std::uint64_t seed, Shape shape, Trace trace, void (*adjust)(O
     }
     const bool is_contest = shape == Shape::small && seed % 3 == 0;
     if (is_contest) std::tie(options.boxes, options.shards) = std::pair(random.one_of<BoxId>({4, 5, 7}), 1);
-    if (seed % 7 < 2) options.protocol = newest_protocol - 1;
-    if (options.spares == 1 && options.protocol == newest_protocol && seed % 8 >= 2) options.spares = 2;
+    if (seed % 7 < 3) options.protocol = seed % 7 < 2 ? oldest_protocol : protocol_of_0_7;
+    if (options.spares == 1 && options.protocol != oldest_protocol && seed % 8 >= 2) options.spares = 2;
     if (options.spares == 2 && options.boxes > five_members && seed % 13 < 7) options.spares = 3;
     Load load = load_for(shape, random);
     // A contest has one shard, and adds inputs of its own, which tight windows must still be able to carry.

@@ -47,7 +47,7 @@ TEST(Upgrade, WaitsForEveryBoxAndThenAdmitsNoOlderOne) {
 TEST(Upgrade, OutlastsABlackoutBetweenSplits) {
     const auto short_events = [] { return rare_paths_taken()["a shard is told only of the new splits"]; };
     Options options = with_boxes(5);
-    options.protocol = newest_protocol - 1;
+    options.protocol = oldest_protocol;
     Story story(options, busy);
     Cluster& cluster = story.cluster;
     const auto split_to = [&](std::uint32_t shards) {
@@ -57,7 +57,7 @@ TEST(Upgrade, OutlastsABlackoutBetweenSplits) {
     story.promise_no_pause();
     story.workload.start();
     split_to(25);
-    EXPECT_EQ(cluster.map().protocol, newest_protocol - 1);
+    EXPECT_EQ(cluster.map().protocol, oldest_protocol);
 
     ASSERT_EQ(cluster.change(change::Upgrade{}), std::nullopt);
     const std::uint64_t before = short_events();

@@ -65,6 +65,17 @@ TEST_F(MixedCluster, BothProgramsReplayEveryKindOfEventAlike) {
         ASSERT_TRUE(eventually([&] { return cluster.inspect("player/20").at("parked").is_object(); }));
         run({"resume", "--skip", "player/20"});
     });
+    play("slow handlers", [&] {  // So that mail waits in the snapshots that the restarted boxes load or fetch.
+        for (const BoxId box : {2, 1}) {
+            for (int dealer = 0; dealer < 4; ++dealer)
+                cluster.send(fmt::format("dealer/{}-{}", box, dealer), "Open", "{}");
+            cluster.use_program(box == 2 ? tandem_program() : PREVIOUS_PROGRAM);
+            cluster.kill(box);
+            std::filesystem::remove_all(cluster.data(box));
+            cluster.start(box);
+            cluster.wait_healthy();
+        }
+    });
     play("a split", [&] { run({"split", "--to", "6"}); });
     play("a deploy", [&] { run({"deploy", PREVIOUS_GAMBLERS2, "--drop", "gamblers::Suit.trumps"}); });
     play("the upgrade", [&] {

@@ -124,7 +124,7 @@ void Coordinator::plan(const Map& map, const std::vector<BoxId>& coordinators, I
 
     Draft draft(map);
     if (roster_.in_touch(now)) {
-        if (map.protocol + 1 < config_.equipment.protocol) return;
+        if (map.protocol < config_.equipment.protocol && !can_run(config_.equipment.protocol, map.protocol)) return;
         plan_boxes(draft, conditions, config_.tuning, time);
         plan_shards(draft, conditions, rank == 0, now, time);
     }

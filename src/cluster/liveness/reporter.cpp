@@ -84,7 +84,6 @@ Instant Reporter::tick(agent_frame::Report seen, const std::vector<BoxId>& coord
     if (now < due && callers_.empty()) return due;
     seen.incarnation = config_.incarnation;
     seen.sequence = ++sequence_;
-    seen.equipment = config_.equipment;
     for (const BoxId caller : std::exchange(callers_, {})) post_.send(caller, seen);
     if (now < due) return due;
     for (const BoxId box : coordinators) post_.send(box, seen);

@@ -11,7 +11,8 @@
 namespace tandem::net {
 
 struct Hello {
-    Protocol protocol = newest_protocol;  // Its program's. First in every version, so that a mismatch can be named.
+    // Its program's, or the newest that 0.6.1 lets in. First in every version, so that a mismatch can be named.
+    Protocol protocol = oldest_protocol + 1;
     wire::Fixed64 cluster{};
     LaneId lanes = 0;
     Service service{};

@@ -110,7 +110,7 @@ public:
             Route& route = attachment->routes[peer];
             if (route.connections != connections_seen || route.outgoing) return;
             route.outgoing = std::make_shared<Call>(io_.get_executor(), tls_.native_handle());
-            const Hello hello{newest_protocol, cluster_, lanes_, line.service, {self_, line.lane}, peer};
+            const Hello hello{Hello{}.protocol, cluster_, lanes_, line.service, {self_, line.lane}, peer};
             asio::co_spawn(io_, place_call(attachment, route.outgoing, hello), asio::detached);
         });
     }
