@@ -3,12 +3,12 @@
 **Found by** a model testing TypeScript processes on a real cluster. It is open.
 
 **How it shows.** A kept message makes its receiver throw. `tandem resume --skip` ends that handler, or drops the input that began it, but the message stays and parks the next receiver too.
-A kept message that outlives its handlers also refuses each deploy that it does not fit, whatever `--drop` is given.
+It also refuses each deploy that it does not fit, whatever `--drop` is given. Both last only while some other handler of the process waits, since the message is then [left over](receive-loses-its-message.md).
 
 **Cause.** A handler takes a kept message within some other event. When that event fails it is undone, so nothing records which message was to blame, and the skip names the other event.
 And the message lies inside a journal in the field `flows`, which the node does not convert. The module rehearses it, but is not told what the deploy may drop.
 
-**Ways out.** Deploy a handler that can take the message, or kill the process. For a deploy, add the field as an optional one.
+**Ways out.** Deploy a handler that can take the message, or cancel the handlers that wait. For a deploy, add the field as an optional one.
 
 **Attempts.** All three stayed on paper.
 

@@ -26,6 +26,9 @@ constexpr Protocol refused_zero_names = protocol_of_0_7_1;
 // An erasure in a held cluster reaches every shard that has logged a part of the backup.
 constexpr Protocol erasures_while_held = protocol_of_0_7_1;
 
+// A process's log tells of each refusal that reaches no sender.
+constexpr Protocol logged_refusals = protocol_of_0_7_1;
+
 // What boxes send and store.
 
 // A shard that a recovery has set back gets the others' count of restores and their queues of refusals.

@@ -112,6 +112,7 @@ private:
 
     Value exit() {
         node()->calls->exit(node());
+        event_.has_exited_ = true;
         return undefined;
     }
 
@@ -120,7 +121,9 @@ private:
         const TypeId type = next_type();
         const std::string to = next_text();
         detail::Scratch out;
-        return require((node()->calls->*Send)(node(), bytes_of(to), next_message(type, out)));
+        require((node()->calls->*Send)(node(), bytes_of(to), next_message(type, out)));
+        if (Send == &abi::Calls::send) event_.note_sent(type, to);
+        return undefined;
     }
 
     Value emit() {

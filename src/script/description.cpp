@@ -250,7 +250,9 @@ private:
             if (handled.insert(handler.takes).second) accept(handler.takes);
         }
         for (const TypeId type : plan.receives) {
-            if (handled.insert(type).second) accept(type);
+            if (!handled.insert(type).second) continue;
+            accept(type);
+            note(schema::only_received_remark, type, plan.name);
         }
         for (const TypeId type : plan.parts_of_asks) {
             if (handled.contains(type)) continue;
@@ -263,6 +265,7 @@ private:
             note(remark::refusal_ends_ask, plan_.own.awaited, plan.name);
             note(schema::hears_of_skips_remark, plan_.own.awaited, plan.name);
             note(schema::takes_cancellations_remark, plan_.own.awaited, plan.name);
+            note(schema::tells_only_received_remark, plan_.own.awaited, plan.name);
         }
         for (const TypeId type : plan.internal) rules.internal.push_back(message(type).fingerprint);
         for (const TypeId type : plan.starts_on) rules.starts_on.push_back(message(type).fingerprint);

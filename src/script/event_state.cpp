@@ -118,9 +118,13 @@ void Event::upgrade(const Class& its_class, const Method& hook, State& earlier, 
             vet_entries(program_.shapes, state, store);
     });
     if (Store* const notes = program_.notes_of(state)) layout.require_same_meanings(NoteStore(*notes));
-    if (!program_.has_flows(earlier) || earlier.stores.back().entries.empty()) return;
-    if (!program_.has_flows(state)) throw std::runtime_error("an async handler is waiting, and the class now has none");
-    state.stores.back().entries = earlier.stores.back().entries;
+    if (!program_.has_flows(earlier)) return;
+    const Store::Entries& flows = earlier.stores.back().entries;
+    if (program_.has_flows(state)) {
+        state.stores.back().entries = flows;
+    } else if (!flows.empty() && FlowStore::is_handler_or_kept(flows.rbegin()->first.number)) {
+        throw std::runtime_error("an async handler is waiting, and the class now has none");
+    }
 }
 
 }  // namespace tandem::script

@@ -96,6 +96,7 @@ void rehearse(const Class& its_class, State& state, const Method* hook, abi::Dir
         while (place != 0) {
             const std::string& saved = (--flow)->second;
             --place;
+            if (!FlowStore::is_handler_or_kept(flow->first.number)) continue;
             if (director == nullptr || director->wants(director, place, {saved.data(), saved.size()})) return true;
         }
         return false;

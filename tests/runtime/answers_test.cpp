@@ -76,6 +76,16 @@ TEST_F(Answers, AProcessThatHasParkedOnATimerOrADeadlineTakesInputsAndRepeats) {
     EXPECT_EQ(rig.state(a).total, 2);
 }
 
+TEST_F(Answers, OnlyARefusalThatNobodyHearsGoesIntoTheLog) {
+    EXPECT_TRUE(has(submit(1, refusing), Kind::refused));
+    submit(2, {{fail}});
+    EXPECT_TRUE(has(submit(3, refusing), Kind::parked));
+    skip();
+    rig.tick(0);
+    EXPECT_THAT(std::get<answer::Log>(rig.ask(request::ReadLog{a})).lines,
+                testing::ElementsAre(testing::Field(&LogLine::text, "the saved input Script was refused: no")));
+}
+
 TEST_F(Answers, ARepeatOfAnInputThatAnOperatorDroppedIsRefused) {
     submit(1, refusing);
     submit(2, {{fail}});

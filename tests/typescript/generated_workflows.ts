@@ -1,4 +1,4 @@
-// Writes random workflows that ask, receive, sleep, race, abort and clean up. Each emits every step that it takes.
+// Writes random workflows that ask, receive, sleep, race, throw, abort and clean up. Each emits every step that it takes.
 type Random = (bound: number) => number;
 
 export const workflows = 16;
@@ -17,7 +17,7 @@ class Writer {
         const signal = signals[this.random(signals.length + 1)];
         const rest = signal === undefined ? "1e9" : `1e9, { signal: ${signal}.signal }`;
         const ask = (): string => `ctx.ask<Wait, Woken>("gate/" + ctx.key(), { id: id * 1000 + ++asks }, ${rest})`;
-        const receive = (): string => `ctx.receive<${this.random(2) === 0 ? "Note" : "Vote"}>(${rest})`;
+        const receive = (): string => `ctx.receive<${this.random(2) === 0 ? "Note" : "Vote"}>(${rest}).then(got)`;
         return this.#pick(ask, ask, receive, receive, () => `ctx.sleep(${rest})`);
     }
 
@@ -29,7 +29,12 @@ class Writer {
         const name = `s${++this.#made}`;
         const call = (): string => this.#call(signals);
         const inner = (more: string[] = []): string => this.#block(depth - 1, [...signals, ...more]);
+        const either = "Promise.race([ctx.receive<Note>(1e9).then(got), ctx.receive<Poll>(1e9).then(got)])";
         const simple = [
+            () => `say("${name}", await Promise.all([${either}, ${either}, ${either}]));`,
+            () => `say("${name}", await Promise.race([twoNotes(ctx, got), ${call()}]));`,
+            () => `say("${name}", await Promise.race([poll(), ${call()}]));`,
+            () => `try { await Promise.race([ctx.receive<Note>(1e9).then(got), fail()]); } catch { say("${name}"); }`,
             () => `say("${name}", await ${call()});`,
             () => `say("${name}", await Promise.all([${call()}, ${call()}]));`,
             () => `say("${name}", await Promise.race([${call()}, ${call()}]));`,
@@ -41,6 +46,7 @@ class Writer {
             `say("enter ${name}"); try { ${inner()} } finally { say("leave ${name}"); ${inner()} }`;
         return this.#pick(
             ...[this.#pick.bind(this, ...simple), cleaned, cleaned],
+            () => `await Promise.all([(async () => { ${inner()} })(), (async () => { ${cleaned()} })()]);`,
             () => `try { ${inner()} } catch (error) { say("caught ${name}", error); ${inner()} }`,
             () => `{ const ${name} = new AbortController();
                 const side = (async () => { ${inner([name])} })().catch((error) => say("side ${name}", error));
@@ -56,7 +62,12 @@ class Writer {
         return `import { AskError, Cancelled, type Asker, type Context, type Flow, type Int } from "tandem";
 interface Begin { which: Int; id: Int } interface Wait { id: Int } interface Wake extends Wait {}
 interface Woken { woken: Int } interface Note { note: Int } interface Vote { vote: Int } interface Seen { text: string }
+interface Poll { poll: Int }
 
+function fail(): never { throw new Error("at once"); }
+async function twoNotes(ctx: Flow<App>, got: (note: Note) => Note): Promise<Note[]> {
+    return [got(await ctx.receive<Note>(1e9)), got(await ctx.receive<Note>(1e9))];
+}
 function show(value: unknown): string {
     if (value instanceof Cancelled) return "cancelled " + value.mayHaveTakenEffect;
     if (value instanceof AskError) return value.kind + " " + value.mayHaveTakenEffect;
@@ -74,7 +85,8 @@ export class App {
     static async onBegin(ctx: Flow<App>, { which, id }: Begin): Promise<void> {
         const say = (what: string, value?: unknown) => ctx.emit<Seen>({ text: id + " " + what + " " + show(value) });
         let asks = 0;
-        if (id < 0) say("never", await ctx.receive<Note>(0));
+        const got = <Message>(message: Message): Message => (say("got", message), message);
+        const poll = async () => got(await ctx.receive<Poll>(1e9));
         try { ${cases.join("\n")} } catch (error) { if (!(error instanceof AskError)) throw error; say("ended", error); }
     }
 }`;

@@ -1,7 +1,8 @@
 // Receiving, aborting and cancelling, in the cases that workflows.test.ts does not reach: services, time and limits.
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import { buildEdited, buildFile, buildText, TestCluster, type Cluster } from "./support.js";
+import { closePoll, startPoll } from "./polls.js";
+import { buildEdited, buildFile, TestCluster, type Cluster } from "./support.js";
 
 const jobs = await buildFile("jobs.ts");
 
@@ -97,6 +98,18 @@ await describe("a receive", { concurrency: 3 }, () => {
         assert.ok(Number(takers[0]) < Number(takers[3]));
     });
 
+    story("holds up no deploy with a message that was left over", async (cluster, notes) => {
+        await cluster.submit("job/1", "Watch", { pauseMs: 30_000 });
+        await cluster.submit("job/1", "Fixed", { by: "early" });
+        await notes();
+        await cluster.cancel("job/1");
+        await cluster.deploy(
+            await buildEdited("jobs.ts", ["by: string;", 'by: "me";'], ["by: ctx.self()", 'by: "me"']),
+            ["Fixed"],
+        );
+        assert.match(JSON.stringify(await cluster.state("job/1")), /isLeftOver.*early/);
+    });
+
     story("lets no deploy strand a message that came early", async (cluster, notes) => {
         await cluster.submit("job/1", "Watch", { pauseMs: 30_000 });
         await cluster.submit("job/1", "Fixed", { by: "early" });
@@ -106,31 +119,6 @@ await describe("a receive", { concurrency: 3 }, () => {
         assert.deepEqual(await notes(31_000), ["early"]);
     });
 });
-
-async function startPoll(body: string): Promise<Cluster> {
-    const cluster = await TestCluster.start(
-        await buildText(`import type { Flow } from "tandem";
-            interface Open {} interface Yes { by: string } interface No { by: string } interface Note { text: string }
-            export class Poll {
-                static async onOpen(ctx: Flow<Poll>, _: Open): Promise<void> {
-                    const note = (vote: Yes | No | void) => ctx.emit<Note>({ text: vote ? vote.by : "none" });
-                    ${body}
-                }
-            }`),
-    );
-    await cluster.submit("poll/1", "Open");
-    await cluster.runFor(1000);
-    return cluster;
-}
-
-async function closePoll(cluster: Cluster): Promise<string[]> {
-    await cluster.runFor(20_000);
-    assert.equal(await cluster.whyParked("poll/1"), null);
-    assert.equal(await cluster.cancel("poll/1"), false);
-    const notes = await cluster.output<{ text: string }>("poll/1", "Note");
-    await cluster.close();
-    return notes.map(({ text }) => text);
-}
 
 await describe("a race", { concurrency: 3 }, () => {
     test("of two receives gets every message that came early, in their order", async () => {

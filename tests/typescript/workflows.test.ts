@@ -1,5 +1,6 @@
 // Generated workflows emit the same in Node and on a simulated cluster, though a cancellation, a death or a deploy may
-// follow any of their steps. SEEDS=100 tries more.
+// follow any of their steps. Each message that is accepted is received once, or else the log tells of it.
+// SEEDS=100 tries more.
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { seeded } from "../web/seeded.js";
@@ -7,7 +8,7 @@ import { generateWorkflows, workflows } from "./generated_workflows.js";
 import { buildText, TestCluster } from "./support.js";
 import { loadWorkflows, ProcessInNode } from "./waits_in_node.js";
 
-const [processes, steps] = [8, 40];
+const [processes, steps] = [8, 60];
 const firstSeed = Number(process.env.FIRST_SEED ?? 1);
 const seeds = Array.from({ length: Number(process.env.SEEDS ?? 3) }, (_, place) => firstSeed + place);
 
@@ -20,6 +21,7 @@ async function play(seed: number): Promise<void> {
     const App = loadWorkflows(program);
     const cluster = await TestCluster.start(modules[0] ?? "", { seed });
     const all = Array.from({ length: processes }, () => new ProcessInNode(App));
+    const accepted = all.map((): string[] => []);
     let [id, deploys] = [0, 0];
 
     const cancel = async (node: ProcessInNode, key: number): Promise<void> => {
@@ -29,13 +31,17 @@ async function play(seed: number): Promise<void> {
     const step = async (node: ProcessInNode, key: number): Promise<void> => {
         const [how, ask] = [random(10), node.asks[random(Math.max(node.asks.length, 1))]];
         if (how === 0) return cancel(node, key);
-        if (how < 5 && ask !== undefined) {
+        if (how < 4 && ask !== undefined) {
             await node.answer(ask);
             return cluster.submit(`gate/${key}`, "Wake", { id: ask });
         }
         if (how < 8 && (node.isWaiting || how === 7)) {
-            const [type, message] = random(2) === 0 ? ["Note", { note: ++id }] : ["Vote", { vote: ++id }];
-            if (await node.send(type, message)) return cluster.submit(`app/${key}`, type, message);
+            const type = ["Note", "Vote", "Poll"][random(3)] ?? "";
+            const message = { [type.toLowerCase()]: ++id };
+            if (await node.send(type, message)) {
+                accepted[key]?.push(JSON.stringify(message));
+                return cluster.submit(`app/${key}`, type, message);
+            }
             assert.match((await cluster.whyRefused(`app/${key}`, type, message)) ?? "", /no handler is|not running/);
             return;
         }
@@ -67,6 +73,12 @@ async function play(seed: number): Promise<void> {
         const blocks = (word: string): string[] =>
             found.flatMap((text) => (text.includes(word) ? text.replace(word, "") : [])).sort();
         assert.deepEqual(blocks(" leave "), blocks(" enter "), "each finally runs once");
+        const received = found.flatMap((text) => /(?:got|plain) (.*)/.exec(text)?.[1] ?? []);
+        const leftOver = node.leftOver.map((message) => JSON.stringify(message));
+        assert.deepEqual([...received, ...leftOver].sort(), accepted[key]?.sort());
+        const refusals = (await cluster.logs(`app/${key}`)).filter((line) => line.includes("refused after all"));
+        const told = refusals.reduce((sum, line) => sum + Number(/(\d+) of them/.exec(line)?.[1] ?? 1), 0);
+        assert.equal(told, leftOver.length);
         assert.equal(await cluster.cancel(`app/${key}`), false);
     }
     await cluster.close();

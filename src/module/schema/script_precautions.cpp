@@ -8,6 +8,7 @@
 #include "module/schema/numbered_members.hpp"
 #include "module/schema/pairing.hpp"
 #include "module/schema/shared_objects.hpp"
+#include "module/schema/waits.hpp"
 
 namespace tandem::schema {
 namespace {
@@ -98,7 +99,40 @@ std::optional<std::string_view> find_added(const DeployPlan& plan, TypeId from, 
     return std::nullopt;
 }
 
+bool has_remark(const Schema& schema, const Process& process, std::string_view name, std::optional<TypeId> type = {}) {
+    return std::ranges::any_of(schema.remarks(), [&](const description::Part& remark) {
+        return remark.name == name && remark.initial == process.name && remark.type == type.value_or(remark.type);
+    });
+}
+
+bool surely_has_handler(const Schema& schema, const Process& process, const Message& message) {
+    if (schema.is_only_for_asks(process, message)) return false;
+    const bool may_receive = has_remark(schema, process, takes_cancellations_remark);
+    if (!may_receive || has_remark(schema, process, tells_only_received_remark))
+        return !has_remark(schema, process, only_received_remark, message.type);
+    // It is of 0.7.0, where a message that is only received starts no process.
+    const std::vector<std::uint32_t>& starters = schema.rules(process).starts_on;
+    return starters.empty() || std::ranges::count(starters, message.fingerprint) != 0;
+}
+
 }  // namespace
+
+Problem check_handlers_replaced_by_receives(const DeployPlan& plan) {
+    Lines lines;
+    for_each_shared_type(plan.running, plan.next, [&](const Process& earlier, const Process& process) {
+        const auto check_message = [&](const Message& sent, const Message* later) {
+            if (later == nullptr || !plan.running.may_send(sent) || !surely_has_handler(plan.running, earlier, sent) ||
+                !has_remark(plan.next, process, only_received_remark, later->type))
+                return;
+            add_once(lines, fmt::format("\"{0}\" now takes {1} only by ctx.receive, and the running module may still "
+                                        "send it or set it as a timer, where no handler waits. Keep its handler, or "
+                                        "allow the loss with --drop {1}",
+                                        process.name, sent.name));
+        };
+        for_each_unhooked_message(plan.running, earlier, plan.next, process, plan.drops, check_message);
+    });
+    return problem_of(lines);
+}
 
 Problem check_confirmations(const Schema& running, const Schema& next, Confirmations confirmed) {
     if (!is_from_typescript(running)) return std::nullopt;

@@ -22,4 +22,7 @@ struct Confirmations {
 // a class that can no longer hold objects.
 std::vector<std::string> with_unused_notes(const Schema& running, const Schema& next, Drops drops);
 
+// A message that only `ctx.receive` takes is refused wherever no handler waits.
+[[nodiscard]] Problem check_handlers_replaced_by_receives(const DeployPlan& plan);
+
 }  // namespace tandem::schema

@@ -18,4 +18,9 @@ inline constexpr std::string_view flows_field = "flows";
 inline constexpr std::string_view takes_cancellations_remark = "takes cancellations";
 inline constexpr std::int64_t every_call = -1;
 
+// That process has no handler for this message, and takes it only by `ctx.receive`.
+inline constexpr std::string_view only_received_remark = "only received";
+// A module of 0.7.0 has neither.
+inline constexpr std::string_view tells_only_received_remark = "tells what is only received";
+
 }  // namespace tandem::schema

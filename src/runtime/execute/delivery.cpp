@@ -126,6 +126,7 @@ void handle_first_mail(Turn& turn, Process& process) {
     const auto caller = ties.inputs_in_mail != 0 && ties.mail.front().cause == Cause::input
                             ? ties.waiting_inputs.caller_of(ties.mail.front().input_id())
                             : std::nullopt;
+    const bool was_acknowledged = !ties.saves_queued_inputs || ties.queued_inputs < ties.inputs_in_mail;
     Mail mail = take_mail(process);
     if (mail.cause == Cause::timer) mail.seq = 0;  // It is spent now, even if it fails and so returns to the mail.
     turn.workspace.reply.clear();
@@ -139,6 +140,7 @@ void handle_first_mail(Turn& turn, Process& process) {
     // A repeat can now get the reply.
     const ByteView reply = turn.workspace.reply.view();
     if (mail.cause == Cause::input && !reply.empty()) keep_reply(turn, process, mail.view(), reply);
+    if (mail.cause == Cause::input && was_acknowledged) log_if_refused(turn, process, mail.view(), reply);
     if (caller) answer_queued_input(turn, process, *caller, had_run ? std::nullopt : std::optional(reply));
     apply_first_notes(turn, process);
     reconsider(turn, process);

@@ -1,9 +1,12 @@
 #include "runtime/execute/replies.hpp"
 
+#include <fmt/format.h>
+
 #include <tandem/asking.hpp>
 #include <tandem/encoding.hpp>
 
 #include "base/protocol_11.hpp"
+#include "base/protocol_12.hpp"
 #include "base/rare.hpp"
 #include "runtime/consume/refusal_queues.hpp"
 #include "runtime/deploy/versions.hpp"
@@ -91,7 +94,22 @@ void push_reply(Turn& turn, const Process& process, Claim claim, ByteView reply)
         turn.answer({*gateway, 0}, answer::Saved{seal(Notice{Kind::replied, reply, id.first, id.second})});
 }
 
+void log_refusal(Turn& turn, Process& process, const Event& event, std::string_view why) {
+    if (turn.shard.protocol < since::logged_refusals) return;
+    const std::uint32_t fingerprint = schema::fingerprint_in(opened(event.message));
+    ensure(process.ties)
+        .log.add(turn.shard.now,
+                 fmt::format("{}{} was refused: {}", event.cause == Cause::input ? "the saved input " : "",
+                             name_of_message(turn.shard, turn.workspace.programs, fingerprint), why));
+    turn.shard.has_expiring |= !process.instance;
+}
+
 }  // namespace
+
+void log_if_refused(Turn& turn, Process& process, const Event& input, ByteView reply) {
+    if (const std::optional<Notice> notice = notice_in(reply, Kind::refused))
+        log_refusal(turn, process, input, notice->text);
+}
 
 void keep_reply(Turn& turn, Process& process, const Event& input, ByteView reply) {
     if (const std::optional<Notice> notice = notice_in(reply, Kind::refused)) [[unlikely]]
@@ -191,10 +209,12 @@ void turn_down(Turn& turn, Process& receiver, const Event& event, std::string_vi
     if (event.cause == Cause::input) {
         turn.workspace.reply.clear();
         turn.workspace.reply.append(seal(Notice{Kind::refused, why}));
+        return;
     }
     // Returning one that was itself returned could go on for ever.
     const std::uint32_t fingerprint = schema::fingerprint_in(opened(event.message));
-    if (!event.is_from_process() || fingerprint == fingerprint_of<Undelivered>) return;
+    if (!event.is_from_process() || fingerprint == fingerprint_of<Undelivered>)
+        return log_refusal(turn, receiver, event, why);
     const std::string undelivered = encode_message(
         Undelivered{std::string(receiver.name()), name_of_message(turn.shard, turn.workspace.programs, fingerprint),
                     std::string(why)});

@@ -8,6 +8,8 @@ namespace tandem::runtime {
 // Lets a repeat of an input that has been taken get this reply, and queues a refusal if its producer has asked for
 // that.
 void keep_reply(Turn& turn, Process& process, const Event& input, ByteView reply);
+// For an input that was acknowledged before it ran. Its client may never ask again, so only the log can tell.
+void log_if_refused(Turn& turn, Process& process, const Event& input, ByteView reply);
 // For an input that has just had its turn in the mail. With no reply, not even an empty one, the caller must ask again.
 void answer_queued_input(Turn& turn, const Process& process, InputsInMail::Caller caller,
                          std::optional<ByteView> reply);
@@ -32,7 +34,8 @@ void serve_reply(Turn& turn, Subscriber client, const request::FindReply& find);
 
 // Whether a process of the type starts on this message, which may be of another version.
 bool starts_on(Turn& turn, const ProcessType& type, ByteView message);
-// Tells the client through the workspace's reply, or the sending process with a tandem::Undelivered.
+// Tells the client through the workspace's reply, or the sending process with a tandem::Undelivered. A timer, an exit
+// or a service has no ear for that, so the receiver's log gets a line.
 void turn_down(Turn& turn, Process& receiver, const Event& event, std::string_view why);
 
 }  // namespace tandem::runtime

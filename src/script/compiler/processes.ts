@@ -8,7 +8,7 @@ import type { Shapes } from "./shapes.js";
 import { resultsOf, type Source } from "./source.js";
 import type { Synonyms } from "./synonyms.js";
 import { BuildError, ts } from "./tools.js";
-import type { Received } from "./waits.js";
+import { mayBeMadeFor, type Received } from "./waits.js";
 
 const isHandler = (member: TS.Symbol): boolean => /^on[A-Z]/.test(member.name) && isMethod(member);
 const isHook = (member: TS.Symbol): boolean => /^upgrade($|From)/.test(member.name) && isMethod(member);
@@ -63,7 +63,7 @@ export class Processes {
         if (this.holdsObjects(state)) state = this.withOwn("notes", state, node);
         if (handlers.some((handler) => handler.isAsync)) state = this.withOwn("flows", state, node);
         const options = this.options(statics.getProperty("options"));
-        const receives = handlers.some((handler) => handler.isAsync) ? this.receivedBy(symbol) : [];
+        const receives = handlers.some((handler) => handler.isAsync) ? this.receivedBy(instance) : [];
         const taken = [...new Set([...handlers.map(({ takes }) => takes), ...receives])];
         const handled = (name: string): TypeId =>
             taken.find((type) => this.shapes.at(type).name === name) ??
@@ -86,17 +86,12 @@ export class Processes {
         };
     }
 
-    /** A Flow of a class that is no process, such as a base class, may be that of any. */
-    private receivedBy(process: TS.Symbol): TypeId[] {
+    private receivedBy(process: TS.Type): TypeId[] {
         const { checker, entry } = this.source;
         const exported = checker.getExportsOfModule(checker.getSymbolAtLocation(entry) as TS.Symbol);
-        const isOwn = (type: TS.Type, owner: string): boolean =>
-            this.shapes.nameOf(type) === owner || (type.getBaseTypes() ?? []).some((base) => isOwn(base, owner));
-        const mayBeIts = ({ owner }: Received): boolean =>
-            owner === undefined ||
-            isOwn(checker.getDeclaredTypeOfSymbol(process), owner) ||
-            !exported.some((each) => this.source.resolve(each).name === owner);
-        return [...new Set(this.received.filter(mayBeIts).map(({ type }) => type))];
+        const classes = exported.map((each) => this.source.resolve(each));
+        const its = this.received.filter(({ call }) => mayBeMadeFor(this.source, call, process, classes));
+        return [...new Set(its.map(({ type }) => type))];
     }
 
     private hasField(state: TypeId, name: string): boolean {

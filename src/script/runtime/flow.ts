@@ -3,6 +3,7 @@ import type { WaitOptions } from "../package/index.js";
 import { context, lineOf, zone } from "./context.js";
 import { host, type Digest, type TypeMark } from "./host.js";
 import type { Replay } from "./replay.js";
+import { wholeHandler } from "./scopes.js";
 import { signalIn } from "./signals.js";
 import { useState } from "./state.js";
 import type { Awaited } from "./waits.js";
@@ -27,8 +28,27 @@ function sleep(set: typeof host.after, when: number | Date, options: WaitOptions
     });
 }
 
-/** The compiler puts this around each race that has a receive in it. */
-export const runRace = (begin: (race: number) => Promise<unknown>): unknown => replay.waits.race(begin);
+const receiveFor =
+    (callers: number[]) =>
+    (type: TypeMark, races: number[], ms: number, options?: WaitOptions): unknown =>
+        replay.waits.begin({
+            ...{ what: `receive ${replay.nameOf(type)}`, result: type, place: { races, callers } },
+            ...{ begin: timer(host.after, ms), signal: signalIn(options) },
+        });
+
+/** The compiler puts this around each race that may have a receive in it. */
+export function runRace(begin: (race: number) => Promise<unknown>): unknown {
+    return isInFlow && !replay.isInState ? replay.waits.scopes.race(begin) : begin(wholeHandler);
+}
+
+/** And this around a context that such a race gives to a function, whose receives then end with the race. */
+export function contextInRaces(races: number[], given: typeof flow | undefined): object | undefined {
+    if (!given || replay.isInState) return given;
+    const callers = [...given.callers, ...races];
+    const derived = Object.freeze({ ...given, callers, receive: receiveFor(callers) });
+    host.markAsScratch(derived);
+    return derived;
+}
 
 // As with a plain context, its methods work when they are taken off it.
 export const flow = Object.freeze({
@@ -79,11 +99,8 @@ export const flow = Object.freeze({
             signal: signalIn(options),
         }),
 
-    receive: (type: TypeMark, races: number[], ms: number, options?: WaitOptions): unknown =>
-        replay.waits.begin({
-            ...{ what: `receive ${replay.nameOf(type)}`, result: type, races },
-            ...{ begin: timer(host.after, ms), signal: signalIn(options) },
-        }),
+    receive: receiveFor([]),
+    callers: [] as number[],
 
     sleep: (ms: number, options?: WaitOptions): unknown => sleep(host.after, ms, options),
     sleepUntil: (time: number | Date, options?: WaitOptions): unknown => sleep(host.at, time, options),

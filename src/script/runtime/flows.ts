@@ -17,9 +17,10 @@ function failure(kind: Failure["kind"], why: string, hadNoEffect: boolean): Fail
     return hadNoEffect ? { kind, why, hadNoEffect } : { kind, why };
 }
 
-function textOf(journal: Journal): string {
+function textOf({ journal, waits }: Replay): string {
     const open = journal.calls.filter((call) => call.since !== undefined).reverse();
     delete journal.receives;
+    if (journal.hasReturned && !waits.scopes.wasCancelled) return JSON.stringify({ receivesNoMore: true, ...journal });
     if (open.length === 0) return JSON.stringify(journal);
     const receives = Object.fromEntries(open.map(({ awaits, since = 0 }) => [String(awaits), since] as const));
     return JSON.stringify({ receives, ...journal });
@@ -131,7 +132,7 @@ export class Flows {
 
     #handler(process: number, name: string): Handler {
         const owner = this.classes[process] as Record<string, AsyncMethod>;
-        const { state, holdsObjects, facts, asyncHandlers } = this.outline.processes[
+        const { state, holdsObjects, facts, receives, asyncHandlers } = this.outline.processes[
             process
         ] as Outline["processes"][0];
         const types = asyncHandlers[name];
@@ -142,6 +143,7 @@ export class Flows {
             state,
             holdsObjects,
             facts,
+            receives,
             takes: types.takes,
             reply: types.reply,
             run: (replay, message) => method.call(owner, enterFlow(replay), message),
@@ -161,8 +163,8 @@ export class Flows {
         replay.run();
         replay.sharing?.save();
         if (!replay.isWaiting) return void host.storeDelete(host.flowsStore(), replay.id);
-        const { handler, asker, journal } = replay;
-        const waiting: WaitingHandler = { handler: handler.name, asker, journal: textOf(journal) };
+        const { handler, asker } = replay;
+        const waiting: WaitingHandler = { handler: handler.name, asker, journal: textOf(replay) };
         host.storeSet(host.flowsStore(), replay.id, waiting);
     }
 }

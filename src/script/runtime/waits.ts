@@ -3,6 +3,7 @@ import { host, type Digest, type TypeMark } from "./host.js";
 import { addOnce, needsSharing, type Call, type Failure, type Result } from "./journal.js";
 import { KeptMessages } from "./kept_messages.js";
 import type { Replay } from "./replay.js";
+import { Scopes, type Place } from "./scopes.js";
 import type { AbortSignal } from "./signals.js";
 
 export class AskError extends Error {
@@ -41,8 +42,8 @@ export interface Wait {
     begin: (awaited: Awaited) => number;
     given?: () => Digest;
     signal: AbortSignal | undefined;
-    /** Of a receive: the races that it is written in. */
-    races?: number[];
+    /** Of a receive. */
+    place?: Place;
 }
 
 /** `Promise.any` wraps the errors of its promises. */
@@ -73,33 +74,40 @@ function errorFor(what: string, { kind, why, hadNoEffect }: Failure): Error {
     return new AskError(kind, `${what}: ${why}`, hadNoEffect ? false : undefined);
 }
 
-const wholeHandler = 0;
-
 export class Waits {
+    readonly scopes: Scopes;
     /** By the place of each call in the journal. */
     readonly #open = new Map<number, (result: Given) => void>();
-    /** The receives of each race that has not ended. The handler itself is the first, since they end with it too. */
-    readonly #racing = new Map<number, number[]>([[wholeHandler, []]]);
-    #races = wholeHandler;
-    /** By type, the receives for which a kept message may be there. One that comes later is not kept. */
+    /** The receives that took a kept message in an earlier event, and have yet to get it again. The oldest is last. */
+    readonly #served: [key: number, call: number][] = [];
+    /** By type, this event's receives, for which a kept message may be there. One that comes later is not kept. */
     readonly #newReceives = new Map<TypeMark, number[]>();
-    #kept: KeptMessages | undefined;
+    readonly #kept = new KeptMessages();
     #failures: Map<number, Failure> | undefined;
 
-    constructor(private readonly replay: Replay) {}
+    constructor(private readonly replay: Replay) {
+        // Nothing would use what it took, so its promise never settles.
+        this.scopes = new Scopes(replay, (number) => {
+            this.#open.delete(number);
+            if (replay.isLive) this.#end(number);
+        });
+    }
+
+    isOpen(call: number): boolean {
+        return this.#open.has(call);
+    }
 
     begin(wait: Wait): Promise<unknown> {
         const { replay } = this;
-        const { what, result: type, signal, races } = wait;
+        const { what, result: type, signal, place } = wait;
         if (replay.isInState) host.fail("the function that is given to ctx.state cannot wait");
-        const rivals = races ? [wholeHandler, ...races].map((race) => this.#racing.get(race)) : [];
-        if (rivals.includes(undefined)) return new Promise(() => undefined);
+        const joinScopes = place && this.scopes.admit(place, signal !== undefined);
+        if (place && !joinScopes) return new Promise(() => undefined);
         if (signal?.aborted) return Promise.reject(this.#aborted(what, signal, false));
         const number = replay.callsMade;
-        replay.once(what, (made) => this.#make(wait, made, number), wait.given);
-        for (const each of rivals) each?.push(number);
-        if (races && this.#newReceives.get(type as TypeMark)?.push(number) === undefined)
-            this.#newReceives.set(type as TypeMark, [number]);
+        const { keptAt } = replay.once(what, (made) => this.#make(wait, made, number), wait.given);
+        joinScopes?.(number);
+        if (keptAt !== undefined) this.#noteServed(keptAt, number);
         // The error is made here, so that it has the line of the call.
         const failure = this.#failureOf(number);
         const error = failure && errorFor(what, failure);
@@ -110,6 +118,8 @@ export class Waits {
                 const ending = replay.once(`abort of ${what}`, (made) => (made.value = this.#end(number)));
                 reject(this.#aborted(what, signal, ending.value === true));
             };
+            // Through it, the digest of a signal would have the results that this replay has yet to come to.
+            if (signal) host.markAsScratch(abort);
             signal?.addEventListener("abort", abort);
             this.#open.set(number, ({ value }) => {
                 signal?.removeEventListener("abort", abort);
@@ -120,6 +130,7 @@ export class Waits {
     }
 
     give(result: Given): void {
+        if (result.others) this.scopes.noteCancellation();
         for (const { call } of [result, ...(result.others ?? [])]) {
             const resume = this.#open.get(call);
             this.#open.delete(call);
@@ -133,44 +144,15 @@ export class Waits {
      */
     giveKeptMessage(): boolean {
         const { replay } = this;
-        let oldest: { type: TypeMark; number: number; key: number } | undefined;
-        for (const [type, numbers] of this.#newReceives) {
-            while (numbers[0] !== undefined && !this.#open.has(numbers[0])) numbers.shift();
-            const [number] = numbers;
-            const key = number === undefined ? number : this.#keptFor(type, number);
-            if (number === undefined || key === undefined) this.#newReceives.delete(type);
-            else if (!oldest || key < oldest.key) oldest = { type, number, key };
-        }
-        if (!oldest) return false;
-        const call = replay.journal.calls[oldest.number] as Call;
-        if (replay.isLive) {
-            Object.assign(call, { keptAt: oldest.key, value: this.#kept?.takeOldest(replay.nameOf(oldest.type)) });
-            replay.noteType(oldest.type);
-            this.#end(oldest.number);
-        }
-        this.give({ call: oldest.number, value: call.value });
+        const number = replay.isLive ? this.#takeKeptMessage() : this.#served.pop()?.[1];
+        if (number === undefined) return false;
+        const { what, value } = replay.journal.calls[number] as Call;
+        if (!this.#open.has(number)) replay.stray(`it no longer waits for "${what}", which has taken a message`);
+        this.give({ call: number, value });
         return true;
     }
 
-    /** `begin` starts a race, and gives the receives in it this run's number. */
-    race(begin: (race: number) => Promise<unknown>): Promise<unknown> {
-        const race = ++this.#races;
-        this.#racing.set(race, []);
-        const promise = begin(race);
-        const end = (): void => this.endReceives(race);
-        promise.then(end, end);
-        return promise;
-    }
-
-    /** Nothing would use what they took. Their promises never settle, nor do those of any that begin later. */
-    endReceives(race = wholeHandler): void {
-        for (const number of this.#racing.get(race) ?? []) {
-            if (this.#open.delete(number) && this.replay.isLive) this.#end(number);
-        }
-        this.#racing.delete(race);
-    }
-
-    /** A deploy must not leave a call open that nothing waits for, nor the reverse. */
+    /** No call may be open that nothing waits for, nor the reverse. */
     requireSameOpenCalls(): void {
         this.replay.journal.calls.forEach((call, number) => {
             if (this.#open.has(number) !== (call.awaits !== undefined))
@@ -178,19 +160,48 @@ export class Waits {
         });
     }
 
-    #make({ result: type, begin, races }: Wait, call: Call, number: number): void {
+    #make({ result: type, begin, place }: Wait, call: Call, number: number): void {
         const { replay } = this;
-        if (races) addOnce(replay.journal.enumerators, needsSharing);
+        const received = place && type;
+        if (received !== undefined && !replay.handler.receives.includes(received))
+            host.fail(`its class does not accept ${replay.nameOf(received)}. Receive it on a Flow of that class`);
         call.timer = begin({ flow: replay.id, call: number });
         call.awaits = type === undefined ? true : replay.nameOf(type);
+        if (received === undefined) return;
+        addOnce(replay.journal.enumerators, needsSharing);
         // Many events can have one time, but a process numbers its timers in order.
-        if (races) call.since = call.timer;
+        call.since = call.timer;
+        if (this.#newReceives.get(received)?.push(number) === undefined) this.#newReceives.set(received, [number]);
     }
 
-    #keptFor(type: TypeMark, receive: number): number | undefined {
+    #noteServed(key: number, call: number): void {
+        const served = this.#served;
+        let [low, high] = [0, served.length];
+        while (low < high) {
+            const middle = (low + high) >> 1;
+            if ((served[middle]?.[0] ?? key) > key) low = middle + 1;
+            else high = middle;
+        }
+        served.splice(low, 0, [key, call]);
+    }
+
+    /** Returns the receive that has it now. The journal gets its key, so that a replay has nothing to choose. */
+    #takeKeptMessage(): number | undefined {
         const { replay } = this;
-        if (!replay.isLive) return replay.journal.calls[receive]?.keptAt;
-        return (this.#kept ??= new KeptMessages()).oldest(replay.nameOf(type));
+        let oldest: { type: TypeMark; number: number; key: number } | undefined;
+        for (const [type, numbers] of this.#newReceives) {
+            while (numbers[0] !== undefined && !this.#open.has(numbers[0])) numbers.shift();
+            const [number] = numbers;
+            const key = number === undefined ? number : this.#kept.oldest(replay.nameOf(type));
+            if (number === undefined || key === undefined) this.#newReceives.delete(type);
+            else if (!oldest || key < oldest.key) oldest = { type, number, key };
+        }
+        if (!oldest) return undefined;
+        const value = this.#kept.takeOldest(replay.nameOf(oldest.type));
+        Object.assign(replay.journal.calls[oldest.number] as Call, { keptAt: oldest.key, value });
+        replay.noteType(oldest.type);
+        this.#end(oldest.number);
+        return oldest.number;
     }
 
     #end(number: number): boolean {

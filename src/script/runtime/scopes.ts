@@ -1,0 +1,99 @@
+// A receive that nothing awaits would swallow a message. So each ends with its scopes: the handler, the races that it is
+// written in, and those that called its function.
+import { addOnce, needsScopes } from "./journal.js";
+import type { Replay } from "./replay.js";
+
+/** Races have the numbers after it. compiler/waits.ts has it too. */
+export const wholeHandler = 0;
+
+export interface Place {
+    /** The races that the receive is written in. `wholeHandler` is among them if a race takes it from a variable. */
+    races: number[];
+    /** The races that have given its function the context. */
+    callers: number[];
+}
+
+interface Member {
+    call: number;
+    /** Whether this scope ends it. The reason for a function is in `#hasAllRules`. */
+    isBound: () => boolean;
+}
+
+export class Scopes {
+    /** The receives of each that has not ended. */
+    readonly #members = new Map<number, Member[]>([[wholeHandler, []]]);
+    /** The races whose arguments are being worked out. */
+    readonly #calling: number[] = [];
+    #latest = wholeHandler;
+    /** The last that began before a cancellation. */
+    #lastCancelled: number | undefined;
+    #isOf070: boolean | undefined;
+
+    constructor(
+        private readonly replay: Replay,
+        private readonly endReceive: (call: number) => void,
+    ) {}
+
+    get wasCancelled(): boolean {
+        return this.#lastCancelled !== undefined;
+    }
+
+    /** A receive that begins from now on is part of some `catch` or `finally`, which no other branch may cut short. */
+    noteCancellation(): void {
+        this.#lastCancelled = this.#latest;
+    }
+
+    /** `begin` starts a race, and gives the receives in it this run's number. */
+    race(begin: (race: number) => Promise<unknown>): Promise<unknown> {
+        const race = ++this.#latest;
+        const end = (): void => this.end(race);
+        this.#members.set(race, []);
+        this.#calling.push(race);
+        try {
+            const promise = begin(race);
+            promise.then(end, end);
+            return promise;
+        } catch (error) {
+            this.end(race, /*hasThrown=*/ true);
+            throw error;
+        } finally {
+            this.#calling.pop();
+        }
+    }
+
+    end(scope: number, hasThrown = false): void {
+        if (hasThrown && !this.#hasAllRules()) return;
+        for (const { call, isBound } of this.#members.get(scope) ?? []) {
+            if (this.replay.waits.isOpen(call) && isBound()) this.endReceive(call);
+        }
+        this.#members.delete(scope);
+    }
+
+    /** Undefined if a scope of the receive has already ended. Otherwise call the result once the receive has begun. */
+    admit({ races, callers }: Place, hasSignal: boolean): ((call: number) => void) | undefined {
+        const own = [wholeHandler, ...races];
+        // A function that takes a signal expects to hear of its end.
+        const scopes = hasSignal ? own : [...own, ...callers, ...this.#calling];
+        const lastCancelled = this.#lastCancelled ?? -1;
+        const isBoundTo = (scope: number) => (): boolean => {
+            const isSpared = scope <= lastCancelled && !races.includes(wholeHandler);
+            return own.includes(scope) ? !isSpared || !this.#hasAllRules() : !isSpared && this.#hasAllRules();
+        };
+        if (scopes.some((scope) => !this.#members.has(scope) && isBoundTo(scope)())) return undefined;
+        return (call) => {
+            for (const scope of scopes) this.#members.get(scope)?.push({ call, isBound: isBoundTo(scope) });
+        };
+    }
+
+    /**
+     * A module of 0.7.0 ended a receive only with the handler and with the settled races that it is written in. Ask this
+     * only where that makes a difference. A handler that passed such a point in that module keeps those rules, and any
+     * other can go back to that module until it comes to one.
+     */
+    #hasAllRules(): boolean {
+        const { isLive, journal } = this.replay;
+        this.#isOf070 ??= !isLive && !journal.enumerators.includes(needsScopes);
+        if (!this.#isOf070) addOnce(journal.enumerators, needsScopes);
+        return !this.#isOf070;
+    }
+}

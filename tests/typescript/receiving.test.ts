@@ -1,0 +1,163 @@
+// Each message that a process accepts is received, or kept, or refused where someone sees it.
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import { buildPoll, closePoll, startPoll } from "./polls.js";
+import { buildText, killPrimaryOf, TestCluster, type Cluster } from "./support.js";
+
+await describe("a kept message", { concurrency: 3 }, () => {
+    const linesOf = async (cluster: Cluster): Promise<string> => (await cluster.logs("poll/1")).join("\n");
+
+    const endings = { "have ended": "", "has exited": "ctx.exit();" };
+    for (const [how, last] of Object.entries(endings)) {
+        test(`goes to no later job, and the log says so, once the handlers ${how}`, async () => {
+            const cluster = await startPoll(`note(await ctx.receive<Yes>(2000).catch(() => undefined));
+                await ctx.receive<No>(Infinity); ${last}`);
+            for (const by of ["in time", "twice", "thrice"]) await cluster.submit("poll/1", "Yes", { by });
+            await cluster.submit("poll/1", "No", { by: "" });
+            await cluster.submit("poll/1", "Open");
+            await cluster.runFor(3000);
+            await cluster.submit("poll/1", "No", { by: "" });
+            await cluster.runUntilSaved();
+            assert.match(await linesOf(cluster), new RegExp(`Yes .2 of them. was refused after all: .* ${how}`));
+            const notes = await cluster.output<{ text: string }>("poll/1", "Note");
+            assert.deepEqual(notes, [{ text: "in time" }, { text: "none" }]);
+            await cluster.close();
+        });
+    }
+
+    test("is not kept for a handler that has returned, and only outlasts a sleep", async () => {
+        const cluster = await startPoll("note(await Promise.race([ctx.receive<Yes>(Infinity), ctx.sleep(9000)]));");
+        await cluster.submit("poll/1", "Yes", { by: "a" });
+        assert.equal(await cluster.whyRefused("poll/1", "Yes", { by: "b" }), "no handler is waiting for Yes");
+        assert.deepEqual(await closePoll(cluster), ["a"]);
+    });
+});
+
+const collector = (next: string): string => `import type { Context, Flow, Int } from "tandem";
+    interface Collect {} interface Next {} interface Reading { number: Int } interface Stop {} interface Fail {} interface Flood { count: Int }
+    export class Meter {
+        onFlood(ctx: Context, { count }: Flood) {
+            for (let number = 0; number < count; number++) ctx.send<Reading>("collector/1", { number });
+        }
+    }
+    export class Collector {
+        inOrder: Int = 0;
+        onFail(ctx: Context, _: Fail) { throw new Error("a bug"); }
+        onNext(ctx: Context, _: Next) { ctx.send<Collect>(ctx.self(), {}); }
+        static async onCollect(ctx: Flow<Collector>, _: Collect): Promise<void> {
+            for (let left = 50; left > 0; left--) {
+                const got = await Promise.race([ctx.receive<Reading>(Infinity), ctx.receive<Stop>(Infinity).then(() => null)]);
+                if (!got) return;
+                ctx.state((collector) => { if (got.number === collector.inOrder) collector.inOrder++; });
+            }
+            ${next};
+        }
+    }`;
+
+await describe("a loop that hands over to itself", { concurrency: 3 }, () => {
+    const ways = {
+        directly: "ctx.send<Collect>(ctx.self(), {})",
+        "from ctx.state": "ctx.state((_, plain) => { plain.send<Collect>(plain.self(), {}); })",
+        "by way of a plain handler": "ctx.send<Next>(ctx.self(), {})",
+    };
+    for (const [way, next] of Object.entries(ways)) {
+        test(`${way} gets all of a long backlog in order, through a death`, async () => {
+            const cluster = await TestCluster.start(await buildText(collector(next)));
+            await cluster.submit("collector/1", "Collect");
+            await cluster.submit("collector/1", "Fail");
+            await cluster.runUntilSaved();
+            await cluster.submit("meter/1", "Flood", { count: 3000 });
+            await cluster.runUntilSaved();
+            await cluster.runFor(1000);
+            await cluster.resume("collector/1", { skip: true });
+            await killPrimaryOf(cluster, "collector/1");
+            await cluster.runFor(20_000);
+            assert.equal((await cluster.state<{ inOrder: number }>("collector/1")).inOrder, 3000);
+            await cluster.submit("collector/1", "Stop");
+            assert.match((await cluster.whyRefused("collector/1", "Stop")) ?? "", /no handler is waiting/);
+            await cluster.close();
+        });
+    }
+});
+
+test("a deploy may replace a handler by a receive only with --drop, and the log then tells of each timer", async () => {
+    const account = (handler: string): string => `import type { Context, Flow } from "tandem";
+        interface Warn {} interface Watch {} interface Due {}
+        export class Account {
+            static options = { startsOn: ["Warn"] };
+            onWarn(ctx: Context, _: Warn) { ctx.after<Due>(60_000, {}); }
+            static async onWatch(ctx: Flow<Account>, _: Watch): Promise<void> { await ctx.receive<Due>(Infinity); }
+            ${handler}
+        }`;
+    const cluster = await TestCluster.start(await buildText(account("onDue(ctx: Context, _: Due) {}")));
+    await cluster.submit("account/1", "Warn");
+    const later = await buildText(account(""));
+    await assert.rejects(cluster.deploy(later), /takes Due only by ctx.receive/);
+    await cluster.deploy(later, ["Due"]);
+    await cluster.deploy(await buildText(account("added = 0;")));
+    await cluster.runFor(61_000);
+    assert.match((await cluster.logs("account/1")).join(), /Due was refused: no handler is waiting/);
+    await cluster.close();
+});
+
+test("a class accepts what a function receives for any class whose fields it has, and nothing more", async () => {
+    const module = await buildText(`import type { Flow } from "tandem";
+        interface Open {} interface Approve {} interface Close {}
+        const approval = (ctx: Flow<Job>) => ctx.receive<Approve>(Infinity);
+        export class Job {
+            by = "";
+            static async onOpen(ctx: Flow<Job>, _: Open): Promise<void> { await ctx.receive<Close>(Infinity); }
+        }
+        export class Repair {
+            by = ""; parts = 0;
+            static async onOpen(ctx: Flow<Repair>, _: Open): Promise<void> { await approval(ctx); }
+        }`);
+    const cluster = await TestCluster.start(module);
+    await cluster.submit("repair/1", "Open");
+    await assert.rejects(async () => assert.ifError(await cluster.whyRefused("repair/1", "Close")), /accept/);
+    assert.equal(await cluster.whyRefused("repair/1", "Approve"), null);
+    assert.equal(await cluster.cancel("repair/1"), false);
+    await cluster.close();
+});
+
+await describe("a function that a race has called", { concurrency: 3 }, () => {
+    test("begins no receive once the race has ended", async () => {
+        const cluster =
+            await startPoll(`const late = async (own: Flow<Poll>) => { await own.sleep(10); return own.receive<Yes>(Infinity); };
+            note(await Promise.race([late(ctx), ctx.sleep(1)]));
+            await ctx.sleep(5000);
+            note(await ctx.receive<Yes>(1000));`);
+        await cluster.submit("poll/1", "Yes", { by: "a" });
+        assert.deepEqual(await closePoll(cluster), ["none", "a"]);
+    });
+
+    test("hears of its signal's abort after the race", async () => {
+        const cluster = await startPoll(`const stop = new AbortController();
+            const vote = (own: Flow<Poll>) => own.receive<Yes>(Infinity, stop).catch(() => note({ by: "aborted" }));
+            await Promise.race([vote(ctx), ctx.sleep(1)]);
+            stop.abort();
+            await ctx.sleep(1);`);
+        assert.deepEqual(await closePoll(cluster), ["aborted"]);
+    });
+});
+
+test("a cancelled handler leaves no receive open that only a race had waited for", async () => {
+    const cluster = await startPoll(`try { await ctx.sleep(1e9); } finally {
+        const last = ctx.receive<Yes>(Infinity);
+        note(await Promise.race([last, ctx.sleep(1)]));
+    }`);
+    assert.equal(await cluster.cancel("poll/1"), true);
+    assert.deepEqual(await closePoll(cluster), ["none"]);
+});
+
+test("a deploy passes though ctx.state has looked at a signal whose wait failed later", async () => {
+    const body = `const stop = new AbortController();
+        const answer = ctx.receive<Yes>(100, stop).catch(() => undefined);
+        note({ by: ctx.state(() => String(stop.signal.aborted)) });
+        note(await answer);
+        note(await ctx.receive<No>(Infinity));`;
+    const cluster = await startPoll(body);
+    await cluster.deploy(await buildPoll(`${body} note();`));
+    await cluster.submit("poll/1", "No", { by: "a" });
+    assert.deepEqual(await closePoll(cluster), ["false", "none", "a", "none"]);
+});
