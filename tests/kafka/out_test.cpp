@@ -337,6 +337,7 @@ TEST_F(KafkaWriters, OfAClusterThatIsRestoredToBeforeTwoBlackoutsMarkTheirRepeat
     for (int blackout = 0; blackout < 2; ++blackout) {
         cluster.stop_all();
         cluster.start_all();
+        cluster.wait_healthy();  // A client gives up at once while no box listens.
         give_orders(cluster, 1);
     }
     const auto first = start();
