@@ -12,7 +12,7 @@ So the bridge's JSON depends only on the record, and the gateway passes over unk
 Passing over every unknown field would turn a renamed `watt_hours` into a silent zero. So a struct with an unknown field must have all of its own that are not optional.
 JSON stays strict unless `--lenient` is given, since 0.6.1 promises that a value which does not fit is bad.
 
-Times pass as numbers, so milliseconds could land in a field of seconds. The bridge compares the units when it first meets a schema, and stops. A later deploy that changes a field's unit is not noticed until the bridge starts again.
+Times pass as numbers, so milliseconds could land in a field of seconds. The bridge compares the units with those of each module that reads them, and stops ([how](bugs/avro-values-and-their-types.md)).
 
 ## The library
 
@@ -29,7 +29,7 @@ It has two gaps. It forgets logical types, so `Shapes` reads the schema's JSON b
 ## Writing
 
 Each type's schema is made from the module's description. Enumerators are strings, since a field may hold a number that has no name, and Avro's enums make every added name an incompatible change.
-A record in the consumer can be older than a deploy. A field that it lacks gets its default. One that the module has lost stops the bridge, until the operator says to drop it: the bridge cannot tell that from a box that has yet to hear of the deploy which added it.
+A record in the consumer can be older than a deploy. A field that it lacks gets its default. One that the module has lost stops the bridge, until the operator says to drop it.
 
 ## Its rate
 

@@ -34,6 +34,4 @@ If the registry lacks the schema of a record's *key*, no process can be sent the
 
 ## Open
 
-A record from before a deploy that changed a time's unit is written with the new unit. Its JSON has only the count, and the stream does not say which module emitted it.
-The cure that we know is for the stream to give each record's fingerprint, and for a route to give the types behind that. It was not built.
-SIGTERM also did not end `kafka in` within 70 s beside a frozen broker, in one run. A kill is safe.
+SIGTERM did not end `kafka in` within 70 s beside a frozen broker, in one run. A kill is safe.

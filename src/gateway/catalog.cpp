@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/hex.hpp>
 #include <tandem/tandem.hpp>
 
 #include "gateway/dispatch/deployer.hpp"
@@ -89,10 +90,10 @@ const Schema* Catalog::find(ModuleHash module) const {
     return found == known_.end() ? nullptr : found->schema.get();
 }
 
-const Schema* Catalog::schema_of(ByteView message) const {
-    const auto found = by_fingerprint_.find(schema::fingerprint_in(message));
+const Schema* Catalog::schema_of(std::uint32_t fingerprint) const {
+    const auto found = by_fingerprint_.find(fingerprint);
     if (found != by_fingerprint_.end()) return found->second;
-    return runtimes_schema().find_message(schema::fingerprint_in(message)) == nullptr ? nullptr : &runtimes_schema();
+    return runtimes_schema().find_message(fingerprint) == nullptr ? nullptr : &runtimes_schema();
 }
 
 bool Catalog::can_describe(ByteView message) const {
@@ -100,6 +101,13 @@ bool Catalog::can_describe(ByteView message) const {
     const bool lacks_running =
         running_ == nullptr && latest_switch_.module != ModuleHash{} && find(latest_switch_.module) == nullptr;
     return schema != nullptr && (!lacks_running || schema->enums().empty());
+}
+
+std::optional<Catalog::Reader> Catalog::find_unchecked_reader(std::span<const ModuleHash> checked) const {
+    const auto is_unchecked = [&](ModuleHash module) { return std::ranges::count(checked, module) == 0; };
+    if (current_ != nullptr && is_unchecked(current_hash_)) return Reader{current_hash_};
+    if (deploying_ != nullptr && is_unchecked(deploying_hash_)) return Reader{deploying_hash_, true};
+    return std::nullopt;
 }
 
 // During a deploy the input's shard may run either module, so each of them reads the input, and the shard chooses.
@@ -193,6 +201,20 @@ void Catalog::append_json(ByteView message, Buffer& out) const {
     const Problem problem = schema == nullptr ? Problem("no deployed module describes this message")
                                               : schema::message_to_json(*schema, message, out, numbering_for(message));
     if (problem) out.append(fmt::format(R"({{"type":null,"body":null,"detail":{}}})", json_string(*problem)));
+}
+
+void Catalog::append_encoded(ByteView message, Buffer& out) const {
+    out.append(R"({"encoded":")");
+    boost::algorithm::hex_lower(message, out.reserve(2 * message.size()));
+    out.grow(2 * message.size());
+    // Modules with the same types share a schema, and any of their names will do.
+    const Schema* const shown_for = numbering_for(message);
+    const auto known = std::ranges::find(known_, shown_for, [](const Known& one) { return one.schema.get(); });
+    if (known != known_.end()) {
+        out.append(R"(","module":")");
+        out.append(name_of_module(known->hash));
+    }
+    out.append(R"("})");
 }
 
 // A record goes to all its readers in a row, so remembering one saves all but the first conversion.

@@ -34,14 +34,21 @@ public:
     [[nodiscard]] const schema::Schema* current() const { return current_; }
     // The latest that some shard is known to have switched to. Enumerators are shown with its numbers.
     [[nodiscard]] const schema::Schema* running() const { return running_; }
-    // Records of either module can then come.
-    [[nodiscard]] bool is_changing_types() const {
-        return current_ != nullptr && deploying_ != nullptr && deploying_->encoded() != current_->encoded();
-    }
     [[nodiscard]] const schema::Schema* find(ModuleHash module) const;
-    [[nodiscard]] const schema::Schema* schema_of(ByteView message) const;
+    [[nodiscard]] const schema::Schema* schema_of(ByteView message) const {
+        return schema_of(schema::fingerprint_in(message));
+    }
+    [[nodiscard]] const schema::Schema* schema_of(std::uint32_t fingerprint) const;
     // False while this box lacks the module of the message, or the one that numbers its enumerators.
     [[nodiscard]] bool can_describe(ByteView message) const;
+
+    // One of the modules that would read an input now.
+    struct Reader {
+        ModuleHash module{};
+        bool is_deploying = false;
+    };
+    // For a sender whose JSON has the right meaning only for the modules that it has `checked`.
+    [[nodiscard]] std::optional<Reader> find_unchecked_reader(std::span<const ModuleHash> checked) const;
 
     // These two return the message to log, which lasts until the next call, or throw a Refusal.
     ByteView input_from_json(std::string_view process, std::string_view message_name, std::string_view json,
@@ -56,6 +63,9 @@ public:
 
     // Appends {"type":...,"body":...}. The type is null if no module explains the message.
     void append_json(ByteView message, Buffer& out) const;
+    // Appends {"encoded":...,"module":...}: the message's bytes in hexadecimal, and the module that `append_json` would
+    // show it for. That is left out while this box lacks it.
+    void append_encoded(ByteView message, Buffer& out) const;
     void append_record_json(ByteView record, Buffer& out);
     // Appends `,"reply":...,"reply_type":...` unless the reply is empty.
     void append_reply(ByteView reply, Buffer& out) const;

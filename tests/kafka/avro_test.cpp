@@ -176,24 +176,23 @@ TEST_F(KafkaAvro, ARecordThatWasCopiedForItsSchemaIsNotAppliedOnceTheRegistryHas
     EXPECT_FALSE(state_of("a").at("is_retired").as_bool());
 }
 
-TEST(KnownBugAvroUnits, ARecordFromBeforeADeployKeepsTheUnitOfItsTime) {
-    MockRegistry registry;
-    const RealKafka kafka({{"bills", 1}});
-    TestCluster cluster({.module = BILLS, .boxes = 3});
-    run(cluster, {"consumer", "set", "books", "--prefix", "account/"});
-    cluster.send("account/a", "Close", "{}");
-    run(cluster, {"deploy", FINER_BILLS});
-    const auto out =
-        start_bridge(cluster, kafka,
-                     {"out", "--consumer", "books", "--topic", "bills", "--format", "avro", "--schema-registry",
-                      registry.url(), "--config", kafka.file_with("schema.registry.basic.auth.user.info=me:secret")});
-    ASSERT_TRUE(eventually([&] { return kafka.count("bills") == 1; }));
-    const std::string value = kafka.read("bills").at(0).value;
-    const kafka::avro::Framed bill = kafka::avro::unframe(value).value_or(kafka::avro::Framed{});
-    const std::string schema = registry.at(bill.schema_id).second;
-    const bool is_in_millis = schema.find("timestamp-millis") != std::string::npos;
-    KNOWN_BUG(EXPECT_EQ(kafka::avro::Decoder(schema).to_json(bill.value),
-                        is_in_millis ? R"({"at":1000})" : R"({"at":1000000})"));
+TEST_F(KafkaAvro, AKeysSchemaIsAwaitedWhileTheRegistryLags) {
+    const std::string retire = framed(R"({"type":"record","name":"Retire","fields":[]})", "");
+    kafka.write("samples", {{"a", retire}, {kafka::avro::frame_for(2) + "\2b", retire}});
+    const auto in = start(reading("Retire", {"--refused-to", "bad"}));
+    ASSERT_TRUE(eventually([&] { return registry.misses > 1; }));  // The first is the bridge's check of its login.
+    registry.add("", R"("string")");
+    EXPECT_TRUE(eventually([&] { return state_of("b").at("is_retired").as_bool(); }));
+    EXPECT_EQ(kafka.count("bad"), 0);
+}
+
+TEST_F(KafkaAvro, ASubjectThatAnEarlierBridgeBeganKeepsItsNames) {
+    registry.refuses = [](const std::string& schema) { return schema.find("Bounds_high") != std::string::npos; };
+    run(cluster, {"consumer", "set", "books", "--prefix", "substation/"});
+    cluster.send("substation/a", "Bounds", "{}");
+    const auto out = start({"out", "--consumer", "books", "--topic", "tallies"});
+    ASSERT_TRUE(eventually([&] { return kafka.count("tallies") == 1; }));
+    EXPECT_THAT(registry.at(1).second, HasSubstr(R"({"name":"high","type":"Bounds_low")"));
 }
 
 TEST_F(KafkaAvro, TheRecordsTimeReplacesThatOfItsValue) {

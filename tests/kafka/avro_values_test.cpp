@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include <random>
-#include <tandem/client.hpp>
 
 #include "schema/samples.hpp"
 #include "tools/kafka/avro/decoder.hpp"
@@ -74,6 +73,35 @@ TEST(Avro, RefusesARecordThatClaimsTooMuch) {
     }
 }
 
+TEST(Avro, TakesADecimalWhoseScaleIsNoIntegerForBytes) {
+    for (const char* scale : {R"("2")", "2.0", "null"}) {
+        const std::string schema = fmt::format(R"({{"type":"bytes","logicalType":"decimal","scale":{}}})", scale);
+        EXPECT_EQ(json_of(schema, "\4\x30\x39"), "[48,57]");
+    }
+}
+
+template <class Message>
+std::shared_ptr<const schema::Schema> module_of() {
+    detail::Describer describer;
+    describer.message<Message>();
+    describer.append_remarks();
+    return std::make_shared<const schema::Schema>(encode_value(describer.module()));
+}
+
+template <class Message>
+Encoder encoder_of() {
+    const auto module = module_of<Message>();
+    return {module, module->messages().at(0).type};
+}
+
+template <class Message>
+std::string there_and_back(const Message& message) {
+    Encoder encoder = encoder_of<Message>();
+    std::string bytes;
+    encoder.append(encode_value(message), bytes);
+    return json_of(encoder.schema(), bytes);
+}
+
 struct Tariff {
     float euros = 0;
     std::pair<int, int> day;
@@ -81,36 +109,109 @@ struct Tariff {
 };
 TANDEM_FIELDS(Tariff, euros, day, night)
 
-Encoder encoder_of_tariffs() {
-    const auto module = std::make_shared<const schema::Schema>(client::describe<Tariff>());
-    return {module, module->messages().at(0).type};
+struct Oddities {
+    std::vector<samples::Nothing> ticks;
+    std::map<std::string, samples::Nothing> names;
+    std::map<samples::Mode, float> by_mode;
+};
+TANDEM_FIELDS(Oddities, ticks, names, by_mode)
+
+TEST(Avro, WritesEmptyStructsAndKeysOfEveryKind) {
+    EXPECT_EQ(there_and_back(Oddities{{{}, {}}, {{"a\0b"s, {}}}, {{samples::Mode::on, 0.1F}}}),
+              R"({"ticks":[{},{}],"names":{"a\u0000b":{}},"by_mode":{"on":0.1}})");
+    EXPECT_EQ(there_and_back(Oddities{}), R"({"ticks":[],"names":{},"by_mode":{}})");
 }
 
-TEST(Avro, RoundsNoDoubleToAFloat) {
-    Encoder encoder = encoder_of_tariffs();
-    std::string bytes;
-    for (const char* euros : {"0.1", "12345679", "1e-45", "3.4028235e38", R"("NaN")"})
-        EXPECT_EQ(encoder.append(fmt::format(R"({{"euros":{}}})", euros), bytes), "");
-    EXPECT_THROW(encoder.append(R"({"euros":12345678.91})", bytes), BadValue);
+using Micros = std::chrono::microseconds;
+
+struct Clocks {
+    std::chrono::sys_time<Micros> utc;
+    std::chrono::local_time<Micros> local;
+    std::chrono::minutes length{};
+    std::pair<std::chrono::sys_time<Micros>, std::int64_t> both;
+    std::map<std::string, std::chrono::sys_time<Micros>> by_name;
+};
+TANDEM_FIELDS(Clocks, utc, local, length, both, by_name)
+
+TEST(Avro, StatesEachTimesUnitAndClock) {
+    EXPECT_THAT(encoder_of<Clocks>().schema(),
+                testing::AllOf(HasSubstr(R"("utc","type":{"type":"long","logicalType":"timestamp-micros"})"),
+                               HasSubstr(R"("local","type":{"type":"long","logicalType":"local-timestamp-micros"})"),
+                               HasSubstr(R"("length","type":{"type":"long","tandemUnit":"60 s"})")));
+}
+
+TEST(Avro, LetsNoValuePassForOneOfAnotherMeaning) {
+    const auto module = module_of<Clocks>();
+    // The field's type has TIME in place of a number with that logical type.
+    const auto fits = [&](std::string_view field, std::string type, std::string_view logical_type) {
+        if (const std::size_t at = type.find("TIME"); at != std::string::npos)
+            type.replace(at, 4, fmt::format(R"({{"type":"long","logicalType":"{}"}})", logical_type));
+        const Decoder decoder(
+            fmt::format(R"({{"type":"record","name":"A","fields":[{{"name":"{}","type":{}}}]}})", field, type));
+        EXPECT_TRUE(decoder.can_be_misread());
+        return !check_meaning(decoder.shape(), *module, module->messages().at(0).type);
+    };
+    for (const auto& [field, type] : std::vector<std::pair<std::string, std::string>>{
+             {"utc", "TIME"},
+             {"utc", R"(["null",TIME])"},
+             {"both", R"({"type":"array","items":TIME})"},
+             {"by_name", R"({"type":"map","values":TIME})"},
+             {"by_name", R"({"type":"record","name":"B","fields":[{"name":"a","type":TIME}]})"}}) {
+        EXPECT_TRUE(fits(field, type, "timestamp-micros")) << type;
+        EXPECT_FALSE(fits(field, type, "timestamp-millis")) << type;
+        EXPECT_FALSE(fits(field, type, "local-timestamp-micros")) << type;
+    }
+    EXPECT_TRUE(fits("local", "TIME", "local-timestamp-micros"));
+    EXPECT_FALSE(fits("local", "TIME", "timestamp-micros"));
+    EXPECT_FALSE(fits("by_name", R"(["long","string"])", ""));
+}
+
+struct Columns {
+    std::optional<std::int64_t> watt_hours;
+    std::optional<std::int64_t> volts;
+};
+TANDEM_FIELDS(Columns, watt_hours, volts)
+
+TEST(Avro, AUnionOfRecordsIsNoMessageWhoseFieldsAreAllNull) {
+    const auto module = module_of<Columns>();
+    const auto fits = [&](const std::string& json) {
+        Buffer message;
+        return !schema::message_from_json(*module, module->messages().at(0), json, message, schema::Handling::lenient);
+    };
+    EXPECT_FALSE(fits(json_of(R"([{"type":"record","name":"Columns","fields":[{"name":"watt_hours","type":"long"}]},
+                                  {"type":"record","name":"Alarm","fields":[]}])",
+                              "\0\6"s)));
+    EXPECT_TRUE(fits(R"({"volts":null,"amps":1})"));
+    EXPECT_TRUE(fits("{}"));
 }
 
 // Otherwise a field that a deploy adds would rename the type of a later one, and the registry would refuse that.
 TEST(Avro, NamesATupleAfterEachFieldThatHasIt) {
-    EXPECT_THAT(encoder_of_tariffs().schema(), testing::AllOf(HasSubstr("Tariff_day"), HasSubstr("Tariff_night")));
+    EXPECT_THAT(encoder_of<Tariff>().schema(), testing::AllOf(HasSubstr("Tariff_day"), HasSubstr("Tariff_night")));
 }
 
 TEST(Avro, WritesEveryKindOfFieldAndBearsDamageToIt) {
-    const auto module = std::make_shared<const schema::Schema>(client::describe<samples::Everything>());
-    Encoder encoder(module, module->messages().at(0).type);
+    Encoder encoder = encoder_of<samples::Everything>();
     std::string bytes;
-    const std::string json = R"({"big":-5,"mode":0,"text":"ü","phases":[{"amps":2}],"by_name":{"a":1},"gone":1})";
-    EXPECT_EQ(encoder.append(json, bytes), "gone");
+    samples::Everything value = samples::filled();
+    value.huge = 1;
+    value.tree = {};
+    encoder.append(encode_value(value), bytes);
     std::string schema = encoder.schema();
     const std::string subtrees = R"("items":"Tree")";  // The decoder would refuse them, and this value has none.
     Decoder decoder(schema.replace(schema.find(subtrees), subtrees.size(), R"("items":"int")"));
-    EXPECT_THAT(decoder.to_json(bytes),
-                testing::AllOf(HasSubstr(R"("big":-5,)"), HasSubstr(R"("mode":"off","text":"ü")"),
-                               HasSubstr(R"([{"amps":2,"volts":230.0}])"), HasSubstr(R"("by_name":{"a":1})")));
+    EXPECT_EQ(decoder.to_json(bytes),
+              R"({"flag":true,"tiny":-128,"big":-9223372036854775808,"huge":1,"ratio":0.1,"mode":"off",)"
+              R"("text":"é\"\n","delay":-5,"when":1700000000,"fixed":[-1,2],"phases":[{"amps":-3,"volts":1.1}],)"
+              R"("recent":[-4,5],"bits":[true,false],"ids":[6,7],"by_name":{"a":-8},"by_number":{"-9":{}},)"
+              R"("by_phase":[{"_0":{"amps":1,"volts":2.0},"_1":true}],"maybe":10,"both":{"_0":"b","_1":65535},)"
+              R"("tree":{"children":[]},"three":{"_0":-1,"_1":"c","_2":"on"},"choices":[)"
+              R"({"monostate":{},"Phase":null,"int":null,"string":null,"Mode":null},)"
+              R"({"monostate":null,"Phase":{"amps":4,"volts":5.0},"int":null,"string":null,"Mode":null},)"
+              R"({"monostate":null,"Phase":null,"int":-6,"string":null,"Mode":null},)"
+              R"({"monostate":null,"Phase":null,"int":null,"string":"d","Mode":null},)"
+              R"({"monostate":null,"Phase":null,"int":null,"string":null,"Mode":"on"}],)"
+              R"("by_date":{"2028-02-29":12},"months":["-0044-03"]})");
 
     std::mt19937 dice(1);  // NOLINT(cert-msc51-cpp,cert-msc32-c)
     int refused = 0;
@@ -124,7 +225,7 @@ TEST(Avro, WritesEveryKindOfFieldAndBearsDamageToIt) {
         }
     }
     EXPECT_GT(refused, 0);
-    EXPECT_THAT([&] { encoder.append(R"({"huge":18446744073709551615})", bytes); },
+    EXPECT_THAT([&] { encoder.append(encode_value(samples::filled()), bytes); },
                 ThrowsMessage<BadValue>(HasSubstr("cannot hold")));
 }
 

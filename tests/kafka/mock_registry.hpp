@@ -26,6 +26,8 @@ public:
     [[nodiscard]] const std::string& url() const { return service_.url(); }
 
     std::atomic<int> failures_to_come = 0;
+    std::atomic<int> misses = 0;                             // Requests for an id that it lacks.
+    std::function<bool(const std::string& schema)> refuses;  // As incompatible.
 
 private:
     ServiceResponse answer(const ServiceRequest& request) {
@@ -36,12 +38,14 @@ private:
         const std::string& target = request.target;
         if (target.starts_with(by_id)) {
             const std::string schema = at(static_cast<std::uint32_t>(std::stoul(target.substr(by_id.size())))).second;
+            misses += schema.empty() ? 1 : 0;
             if (schema.empty()) return {404, R"({"error_code":40403})"};
             return {200, boost::json::serialize(boost::json::object{{"schema", schema}})};
         }
         if (!target.ends_with("/versions")) return {404, R"({"error_code":40401})"};
         const std::string subject = target.substr(subjects.size(), target.rfind('/') - subjects.size());
         const std::string schema(boost::json::parse(request.body).at("schema").as_string());
+        if (refuses && refuses(schema)) return {409, R"({"error_code":409})"};
         return {200, fmt::format(R"({{"id":{}}})", add(subject, schema))};
     }
 

@@ -24,6 +24,12 @@ TANDEM_FIELDS(Ping, at, second)
 struct Retire {};
 TANDEM_FIELDS(Retire)
 
+struct Bounds {
+    std::pair<std::int32_t, std::int32_t> low;
+    std::pair<std::int32_t, std::int32_t> high;
+};
+TANDEM_FIELDS(Bounds, low, high)
+
 struct Tally {
     std::int64_t total = 0;
     Sample last;
@@ -47,10 +53,14 @@ struct Substation {
         ctx.emit(Tally{total, sample, std::pair(7, true)});
     }
     void on(tandem::Context& /*ctx*/, const Ping& ping) { pinged_ms = ping.at.time_since_epoch().count(); }
+    void on(tandem::Context& ctx, const Bounds& bounds) {
+        ++total;
+        ctx.emit(bounds);
+    }
     void on(tandem::Context& /*ctx*/, const Retire& /*retire*/) { is_retired = true; }
 };
 TANDEM_FIELDS(Substation, total, pinged_ms, is_retired)
 
 TANDEM_MODULE(types) {
-    types.process<Substation, Sample, Ping, Retire>("substation");
+    types.process<Substation, Sample, Ping, Bounds, Retire>("substation");
 }

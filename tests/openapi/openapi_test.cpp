@@ -32,7 +32,8 @@ TEST(Routes, AreAllDescribedWithTheirParameters) {
         std::istringstream words{std::string(route.parameters)};
         auto& queries = served[std::string(to_string(route.method)) + ' ' + std::string(route.pattern)];
         queries = {std::istream_iterator<std::string>(words), {}};
-        queries.erase("encoded");  // For the C++ client alone.
+        // For the C++ client and the bridges alone.
+        for (const char* internal : {"encoded", "module", "message", "modules"}) queries.erase(internal);
     }
     served["DELETE /v1/session"].emplace("session");  // Every route takes it, to go with a cookie.
     const json::value description = describe_in_openapi(nullptr);

@@ -13,8 +13,11 @@ namespace {
 class ConsumerStream : public EventStream, protected BacklogSink {
 public:
     ConsumerStream(Takeover takeover, const Exchange& exchange, Duration keepalive, ConsumerPart part,
-                   std::optional<Bookmark> after)
-        : EventStream(std::move(takeover), exchange, keepalive), part_(std::move(part)), unsaid_(after) {}
+                   std::optional<Bookmark> after, bool is_encoded = false)
+        : EventStream(std::move(takeover), exchange, keepalive),
+          part_(std::move(part)),
+          unsaid_(after),
+          is_encoded_(is_encoded) {}
 
     void on_all_sent() override {
         if (reader_) reader_->advance();
@@ -75,7 +78,8 @@ private:
         if (record.id_offset != 0) out.append(fmt::format(R"(,"plain_id":{})", record.id_offset + record.number));
         if (record.is_perhaps_repeated) out.append(R"(,"perhaps_repeated":true)");
         const std::size_t brace = out.size();
-        services().catalog.append_json(record.message, out);
+        const Catalog& catalog = services().catalog;
+        is_encoded_ ? catalog.append_encoded(record.message, out) : catalog.append_json(record.message, out);
         out.data()[brace] = ',';  // The message's members join the record's.
         out.append("\n\n");
         return true;
@@ -83,6 +87,7 @@ private:
 
     ConsumerPart part_;
     std::optional<Bookmark> unsaid_;
+    bool is_encoded_;
     std::shared_ptr<BacklogReader> reader_;
     bool lacks_module_ = false;
 };
@@ -125,8 +130,9 @@ void get_consumer_output(Exchange& exchange) {
     std::string id(exchange.header("Last-Event-ID").value_or(""));
     if (id.empty()) id = exchange.target.text("after").value_or("");
     const std::optional<Bookmark> after = bookmark_of(part.scope, id);
+    const bool is_encoded = exchange.target.flag("encoded").value_or(false);
     require_room_for_reader(exchange.services);
-    EventStream::open<ConsumerStream>(exchange, std::move(part), after);
+    EventStream::open<ConsumerStream>(exchange, std::move(part), after, is_encoded);
 }
 
 void get_outputs(Exchange& exchange) {

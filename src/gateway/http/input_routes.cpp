@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "base/protocol_11.hpp"
+#include "gateway/dispatch/deployer.hpp"
 #include "gateway/http/accept.hpp"
 #include "gateway/http/identity.hpp"
 #include "gateway/http/json_fields.hpp"
@@ -375,13 +376,23 @@ struct BatchLine {
     }
 };
 
+// Empty unless the sender has checked its lines against certain modules, so that no other may read them.
+std::optional<std::vector<ModuleHash>> modules_checked_for(const Exchange& exchange) {
+    const std::optional<std::string> names = exchange.target.text("modules");
+    if (!names) return std::nullopt;
+    std::vector<ModuleHash> modules;
+    for (std::string_view left = *names; !left.empty();) modules.push_back(hash_of_module(take_until(left, ',')));
+    return modules;
+}
+
 // Sends a batch's lines on in order, a turn's worth at a time.
 class Intake : public std::enable_shared_from_this<Intake> {
 public:
-    explicit Intake(Exchange& exchange)
+    Intake(Exchange& exchange, std::optional<std::vector<ModuleHash>> checked)
         : services_(exchange.services),
           token_(exchange.token),
           handling_(handling_for(exchange)),
+          checked_(std::move(checked)),
           body_(std::move(exchange.body)),
           lines_(lines_of(body_)),
           batch_(std::make_shared<Batch>(services_.catalog, exchange.reply, lines_.size(),
@@ -400,6 +411,12 @@ public:
 
 private:
     void take(std::size_t place) {
+        // A deploy has begun since the batch's first turn.
+        if (checked_ && services_.catalog.find_unchecked_reader(*checked_)) {
+            next_ = lines_.size() - 1;
+            while (place < lines_.size()) batch_->on_failure(place++, Failure::busy);
+            return;
+        }
         try {
             JsonInput read{.handling = handling_};
             line_.read(lines_[place], token_, services_, read);
@@ -417,6 +434,7 @@ private:
     Services& services_;
     Grant token_;
     schema::Handling handling_;
+    std::optional<std::vector<ModuleHash>> checked_;
     std::string body_;
     std::vector<std::string_view> lines_;
     std::shared_ptr<Batch> batch_;
@@ -448,7 +466,13 @@ void post_input(Exchange& exchange) {
 }
 
 void post_inputs(Exchange& exchange) {
-    std::make_shared<Intake>(exchange)->take_some();
+    std::optional<std::vector<ModuleHash>> checked = modules_checked_for(exchange);
+    if (const auto reader = checked ? exchange.services.catalog.find_unchecked_reader(*checked) : std::nullopt) {
+        return exchange.reply.problem(
+            Status::conflict, "a module that is not among `modules` would read these inputs, so none was taken",
+            fmt::format(R"(,"module":"{}","deploying":{})", name_of_module(reader->module), reader->is_deploying));
+    }
+    std::make_shared<Intake>(exchange, std::move(checked))->take_some();
 }
 
 }  // namespace tandem::gateway

@@ -35,7 +35,7 @@ constexpr Route versioned(Route route) {
 
 constexpr auto routes = std::to_array<Route>({
     {verb::post, "/v1/processes/*/*/inputs/*", post_input, send, producers, "", limits::message_bytes},
-    {verb::post, "/v1/inputs", post_inputs, send, producers, "", limits::batch_bytes},
+    {verb::post, "/v1/inputs", post_inputs, send, producers, "modules", limits::batch_bytes},
     {verb::get, "/v1/processes/*/*", get_process, read, processes, "state enum_names"},
     {verb::get, "/v1/processes/*/*/log", get_log, read, processes},
     even_out_of_touch({verb::get, "/v1/processes/*/*/output", get_output, read, processes, "after eras keepalive"}),
@@ -46,7 +46,7 @@ constexpr auto routes = std::to_array<Route>({
     versioned({verb::put, "/v1/consumers/*", create_consumer, send, consumer}),
     versioned({verb::delete_, "/v1/consumers/*", remove_consumer, admin, consumer}),
     even_out_of_touch(
-        {verb::get, "/v1/consumers/*/output", get_consumer_output, read, consumer, "after keepalive part"}),
+        {verb::get, "/v1/consumers/*/output", get_consumer_output, read, consumer, "after keepalive part encoded"}),
     {verb::post, "/v1/consumers/*/ack", post_acknowledgement, send, consumer, "part"},
     {verb::get, "/v1/processes", list_processes, read, processes, "prefix parked sort after limit"},
     {verb::get, "/v1/waiting", list_waiting, read, processes, "prefix older_ms after limit"},
@@ -61,7 +61,7 @@ constexpr auto routes = std::to_array<Route>({
     {verb::post, "/v1/producers/*/refusals/ack", acknowledge_refusals, send, producers},
     {verb::get, "/v1/tables/*", get_table, read, cluster},
     {verb::get, "/v1/services", list_services, read, cluster},
-    {verb::get, "/v1/schema", get_schema, read, nothing, "encoded"},
+    {verb::get, "/v1/schema", get_schema, read, nothing, "encoded module message"},
     {verb::get, "/v1/openapi.json", get_openapi, read, nothing},
     even_in_an_outage({verb::post, "/v1/session", post_session, read, nothing, "bearer"}),
     of_the_map({verb::delete_, "/v1/session", end_session, read, nothing}),

@@ -4,6 +4,7 @@
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
 
+#include "gateway/dispatch/deployer.hpp"
 #include "gateway/http/routes.hpp"
 #include "module/schema/calendar.hpp"
 #include "module/schema/shared_objects.hpp"
@@ -107,17 +108,29 @@ private:
     json::object enum_fields_;
 };
 
+// The running module's, unless the request names another module, or the fingerprint of a message of any.
+const schema::Schema& schema_asked_for(const Exchange& exchange) {
+    const Catalog& catalog = exchange.services.catalog;
+    const std::optional<std::string> module = exchange.target.text("module");
+    const std::optional<std::uint64_t> message = exchange.target.count("message");
+    if (!module && !message) {
+        if (catalog.current() == nullptr) throw Refusal(no_code_yet, Status::not_found);
+        return *catalog.current();
+    }
+    if (!exchange.target.flag("encoded").value_or(false)) throw Refusal("module and message go with encoded=true");
+    if (message > UINT32_MAX) throw Refusal("message: expected a fingerprint, which has 32 bits");
+    const schema::Schema* const found =
+        message ? catalog.schema_of(static_cast<std::uint32_t>(*message)) : catalog.find(hash_of_module(*module));
+    if (found == nullptr) throw Refusal("this box does not have that module: ask another", Status::service_unavailable);
+    return *found;
+}
+
 }  // namespace
 
 void get_schema(Exchange& exchange) {
-    const schema::Schema* schema = exchange.services.catalog.current();
-    if (schema == nullptr) throw Refusal(no_code_yet, Status::not_found);
-    if (exchange.target.flag("encoded").value_or(false)) {
-        return exchange.reply.send(
-            {.body = schema->encoded(),
-             .content_type = "application/octet-stream",
-             .headers = exchange.services.catalog.is_changing_types() ? "Tandem-Deploying: true\r\n" : ""});
-    }
+    const schema::Schema* const schema = &schema_asked_for(exchange);
+    if (exchange.target.flag("encoded").value_or(false))
+        return exchange.reply.send({.body = schema->encoded(), .content_type = "application/octet-stream"});
     TypeSpeller speller(*schema);
     json::object processes;
     for (const schema::Process& process : schema->processes()) {

@@ -239,8 +239,10 @@ private:
             is_named[static_cast<std::size_t>(field - type.parts.data())] = true;
             json_.peek() == JsonKind::null && !is_optional(*field) ? json_.null() : read_field(field->name);
         });
+        // With none of the fields, it is a value of another type, however optional they are.
+        const bool is_of_this_type = std::ranges::count(is_named, true) != 0;
         for (std::size_t place = 0; unknown && place < type.parts.size(); ++place) {
-            if (is_named[place] || is_optional(type.parts[place])) continue;
+            if (is_named[place] || (is_of_this_type && is_optional(type.parts[place]))) continue;
             throw BadValue(fmt::format("it lacks the field {}, and has the unknown field {}", type.parts[place].name,
                                        in_quotes(*unknown)));
         }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <boost/algorithm/hex.hpp>
 #include <future>
 #include <random>
 
@@ -42,8 +43,10 @@ Partitioner partitioner_in(const Settings& settings) {
 }
 
 rest::OutputReader read_from_acknowledgement(const OutOptions& options) {
+    const std::string target =
+        consumer_target(options, "output", options.part) + (options.registry.url.empty() ? "" : "encoded=true&");
     return {starting_at(options.cluster, std::strtoul(options.part.c_str(), nullptr, 10)),
-            {.target = consumer_target(options, "output", options.part), .keeps_to_history = true}};
+            {.target = target, .keeps_to_history = true}};
 }
 
 // Unless it may wait, it gives only an event that has already been received.
@@ -100,7 +103,7 @@ public:
     ConsumerWriter(const OutOptions& options, Progress& progress, Batching& batching, bool& may_add_partitions)
         : options_(options), progress_(progress), batching_(batching), may_add_partitions_(may_add_partitions) {}
 
-    // Throws KafkaError, TypesChanged, or Stopped if Kafka takes too long over the last commit.
+    // Throws KafkaError, or Stopped if Kafka takes too long over the last commit.
     void run() {
         if (!options_.registry.url.empty()) avro_.emplace(options_, kafka_waits_);
         take_over();
@@ -166,15 +169,16 @@ private:
     void take(const rest::Event& event) {
         if (event.name == "reset") return log("The cluster has been restored or recovered. Numbers may come again.");
         if (!event.name.empty()) return log("Another reader of {} has acknowledged some records.", options_.consumer);
-        const bool is_large = event.data.size() + bytes_beside_data >= batching_.most_bytes;
-        if (is_large && has_news()) commit();
-        if (!progress_.is_written(event.whole_id)) write(event);
+        const bool is_large = !progress_.is_written(event.whole_id) && write(event);
         latest_id_ = event.whole_id;
         if (is_large) commit();
     }
 
-    void write(const rest::Event& event) {
+    // Returns whether it must have its transaction to itself.
+    bool write(const rest::Event& event) {
         std::string_view body;
+        std::string message;
+        running_.clear();
         bool is_perhaps_repeated = progress_.is_perhaps_written(event.whole_id);
         std::array<Header, 6> headers{{{"tandem-number"},
                                        {"tandem-plain-id"},
@@ -186,6 +190,9 @@ private:
         json.object([&](std::string_view key) {
             if (key == "process") return static_cast<void>(process_ = json.string());
             if (key == "type") return static_cast<void>(headers[2].value = type_ = type_in(json.skip()));
+            if (key == "encoded")
+                return static_cast<void>(boost::algorithm::unhex(json.string(), std::back_inserter(message)));
+            if (key == "module") return static_cast<void>(running_ = json.string());
             if (key == "detail")
                 return log("Record {} of {} goes without its body: {}", headers[0].value, process_, json.string());
             if (key == "number") return static_cast<void>(headers[0].value = headers[1].value = json.number());
@@ -198,16 +205,23 @@ private:
         std::string_view key = process_;
         if (key.size() > options_.key_prefix.size() && key.starts_with(options_.key_prefix))
             key.remove_prefix(options_.key_prefix.size());
-        if (avro_) body = avro_->encode(type_, body);
+        if (avro_) {
+            const AvroValues::Value value = avro_->encode(message, running_);
+            headers[2].value = value.type;
+            body = value.bytes;
+        }
+        const bool is_large =
+            key.size() + headers[2].value.size() + body.size() + bytes_beside_data >= batching_.most_bytes;
+        if (is_large && has_news()) commit();
         ++batching_.records_in_transaction;
         writer_.write(partitioner_(nullptr, key.data(), key.size(), note_.partitions, nullptr, nullptr), key, body,
                       std::span(headers).first(is_perhaps_repeated ? 6 : 5));
+        return is_large;
     }
 
     [[nodiscard]] bool has_news() const { return !latest_id_.empty(); }
 
     void commit() {
-        if (has_news() && avro_) avro_->require_same_types();
         if (has_news()) note_.last_id = latest_id_;
         writer_.commit(note_.text());
         if (has_news()) unacknowledged_id_ = std::exchange(latest_id_, {});
@@ -225,7 +239,7 @@ private:
         });
     }
 
-    static constexpr std::size_t bytes_beside_data = 400;  // At most, in a record's headers and framing.
+    static constexpr std::size_t bytes_beside_data = 500;  // At most, in a record's headers and framing.
 
     const OutOptions& options_;
     Progress& progress_;
@@ -240,6 +254,7 @@ private:
     Note note_;
     std::string process_;
     std::string type_;
+    std::string running_;
     std::string latest_id_;  // Of the open transaction's last record.
     std::string unacknowledged_id_;
     Instant committed_at_;
@@ -249,7 +264,7 @@ private:
 
 }  // namespace
 
-void bridge_out(const OutOptions& options) {
+void bridge_out(OutOptions options) {
     // A bad setting must stop it before it fences a bridge that works.
     std::ignore = partitioner_in(options.settings);
     if (options.settings.contains("transactional.id"))
@@ -268,7 +283,7 @@ void bridge_out(const OutOptions& options) {
     Duration patience = shortest_standing_by;
     bool is_fenced = false;
     bool may_add_partitions = options.uses_added_partitions;
-    start_again_after_passing_errors([&] {
+    const auto serve_one_term = [&] {
         Progress progress(options, find_any_id(options, client), client);
         std::ignore = progress.count_partitions();
         if (is_fenced) stand_by(options, progress, patience, client);
@@ -277,8 +292,6 @@ void bridge_out(const OutOptions& options) {
         batching.records_in_transaction = 0;
         try {
             ConsumerWriter(options, progress, batching, may_add_partitions).run();
-        } catch (const TypesChanged&) {
-            log("A deploy has changed the types, so the bridge writes its open transaction again.");
         } catch (const KafkaError& error) {
             if (error.is_about_size() && batching.records_in_transaction > 1 && batching.most_bytes > 1)
                 return log("Kafka refuses a batch, so the next have up to {} bytes.", batching.most_bytes /= 2);
@@ -288,6 +301,18 @@ void bridge_out(const OutOptions& options) {
             // If the other is only slow, each must give it longer.
             const bool is_contested = steady_now() - began < patience;
             patience = is_contested ? std::min(2 * patience, longest_standing_by) : shortest_standing_by;
+        }
+    };
+    bool has_met_earlier_release = false;
+    start_again_after_passing_errors([&] {
+        try {
+            serve_one_term();
+        } catch (const std::runtime_error& error) {
+            if (!is_from_earlier_release(error.what())) throw;
+            if (!std::exchange(has_met_earlier_release, true))
+                log("Waiting for the cluster: {}", earlier_release_trouble);
+            options.cluster = starting_at(options.cluster, 1);
+            client.pause(250ms);
         }
     });
 }

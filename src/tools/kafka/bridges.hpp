@@ -36,6 +36,6 @@ struct OutOptions {
     bool drops_lost_fields = false;
     std::string key_prefix;  // Keys go without it.
 };
-void bridge_out(const OutOptions& options);
+void bridge_out(OutOptions options);
 
 }  // namespace tandem::kafka

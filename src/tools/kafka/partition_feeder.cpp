@@ -40,6 +40,7 @@ PartitionFeeder::PartitionFeeder(const InOptions& options, std::int32_t partitio
       refused_(refused),
       queue_(queue),
       reader_(options, client),
+      checked_(options, client),
       timeline_(from.timeline),
       history_(from.history),
       position_(from.position),
@@ -70,6 +71,8 @@ std::size_t PartitionFeeder::feed_some(std::span<const Record> records) {
     reader_.forget_bodies();
     std::size_t taken = 0;
     while (taken < records.size() && reader_.bytes_of_bodies() < most_batch_bytes) {
+        // The records before a schema that stops the bridge are applied first.
+        if (taken != 0 && reader_.has_new_schema(*records[taken])) break;
         add_input(*records[taken++]);
         if (!refusals_.empty() && options_.refused_to.empty()) break;
     }
@@ -102,8 +105,13 @@ std::size_t PartitionFeeder::feed_some(std::span<const Record> records) {
 }
 
 std::optional<std::string> PartitionFeeder::try_to_post(std::string_view batch) {
+    std::vector<DelicateSchema> schemas;
+    for (const Input& input : open_) {
+        const bool is_delicate = input.schema.shape != nullptr && input.why_refused.empty();
+        if (is_delicate && std::ranges::count(schemas, input.schema) == 0) schemas.push_back(input.schema);
+    }
     const rest::Request request{"POST",
-                                "/v1/inputs",
+                                "/v1/inputs" + checked_.query_for(schemas),
                                 std::string(batch),
                                 {{"Accept", "application/x-ndjson;replies=immediate"},
                                  {"Tandem-History", history_},
@@ -115,8 +123,25 @@ std::optional<std::string> PartitionFeeder::try_to_post(std::string_view batch) 
         return std::nullopt;
     }
     if (response->status == 410) throw WentBack();
+    if (response->status == 409 && response->json().as_object().contains("module")) {
+        check_module(response->json(), schemas);
+        return std::nullopt;
+    }
     if (!response->ok()) throw std::runtime_error(response->problem());
     return std::move(response->body);
+}
+
+// A deploy may yet be refused, so the records wait for its end.
+void PartitionFeeder::check_module(const boost::json::value& request, std::span<const DelicateSchema> schemas) {
+    const std::string name(request.at("module").as_string());
+    const schema::Problem problem = checked_.admit(name, schemas);
+    if (!problem) return;
+    if (request.at("deploying") == false) {
+        store_position();  // A bridge for the mended module must not meet the earlier records again.
+        throw std::runtime_error(*problem);
+    }
+    if (std::exchange(awaited_deploy_, name) != name) log("Waiting for the end of a deploy: {}", *problem);
+    client_.pause(250ms);
 }
 
 // Each line names its process's number before, and the position. With both the shard knows that it has missed nothing.

@@ -41,8 +41,9 @@ private:
     void add_input(const rd_kafka_message_t& record);
     void fill_batch();
     void append_line(const Input& input, std::uint64_t after);
-    // Empty if no box has served it for some seconds.
+    // Empty if no box has served it for some seconds, or a module had to be checked first.
     [[nodiscard]] std::optional<std::string> try_to_post(std::string_view batch);
+    void check_module(const boost::json::value& request, std::span<const DelicateSchema> schemas);
     void refuse(const rd_kafka_message_t& record, std::string why);
     void note_applied(const Input& input);
     void note_perhaps_refused(const Input& input);
@@ -61,6 +62,8 @@ private:
     RefusedTopic& refused_;
     RefusalQueue& queue_;
     RecordReader reader_;
+    CheckedModules checked_;
+    std::string awaited_deploy_;
     std::string timeline_;
     std::string history_;
     Instant last_asked_ = steady_now();

@@ -15,34 +15,14 @@ namespace {
 using schema::JsonError;
 
 constexpr std::size_t largest_value = std::size_t{1} << 20U;
-
-const schema::Message& find_input(const schema::Schema& module, const InOptions& options, const std::string& name,
-                                  std::string_view flag) {
-    const std::string type = options.to.substr(0, options.to.find('/'));
-    const schema::Process* const process = module.find_process(type);
-    if (process == nullptr) throw std::runtime_error(fmt::format("--to: the module has no process type {:?}", type));
-    const schema::Message* const message = schema::find_accepted(*process, name);
-    if (message == nullptr || schema::check_not_internal(module, *process, *message))
-        throw std::runtime_error(fmt::format("{}: {} takes no {:?} from clients", flag, type, name));
-    return *message;
-}
-
-void check_time_field(const schema::Schema& module, const schema::Message& message, const std::string& name) {
-    if (schema::find_field(module.type(message.type), name) == nullptr)
-        throw std::runtime_error(fmt::format("--time-field: {} has no field {:?}", message.name, name));
-    const avro::Shape time{.kind = "long", .logical_type = "timestamp-millis"};
-    if (const auto problem = avro::check_units({.kind = "record", .parts = {{name, &time}}}, module, message.type))
-        throw std::runtime_error("--time-field: " + *problem);
-}
+constexpr std::size_t most_lacking_schemas = 10'000;
+constexpr Duration time_for_a_keys_schema = std::chrono::seconds(10);
 
 }  // namespace
 
-void check_destination(const InOptions& options, PatientClient& client) {
-    const auto module = fetch_module(client);
-    const schema::Message& message = find_input(*module, options, options.message, "--message");
-    if (!options.time_field.empty()) check_time_field(*module, message, options.time_field);
-    if (!options.tombstone.empty()) find_input(*module, options, options.tombstone, "--tombstone");
-    if (!options.registry.url.empty()) avro::check_registry(options.registry, client);
+bool RecordReader::has_new_schema(const rd_kafka_message_t& record) const {
+    const auto framed = options_.registry.url.empty() ? std::nullopt : avro::unframe(value_of(record));
+    return framed && !decoders_.contains(framed->schema_id) && !lacking_.contains(framed->schema_id);
 }
 
 std::optional<RecordReader::Input> RecordReader::read(const rd_kafka_message_t& record) {
@@ -52,6 +32,7 @@ std::optional<RecordReader::Input> RecordReader::read(const rd_kafka_message_t& 
     Input input{process_for(record)};
     try {
         input.body = body_in(record);
+        input.schema = delicate_schema_of(record);
         if (!options_.time_field.empty()) input.body = with_time(input.body, record);
     } catch (const JsonError& error) {
         input.why_refused = error.what();
@@ -76,9 +57,13 @@ std::string RecordReader::process_for(const rd_kafka_message_t& record) {
 
 // Kafka Connect wraps a key of one column in a record.
 std::string RecordReader::key_in(const avro::Framed& framed) {
-    // No process can be told to pass it over, and another bridge may find the schema.
-    if (decoder_for(framed.schema_id) == nullptr)
-        throw JsonError(fmt::format("perhaps: the registry has no Avro schema {} for its key", framed.schema_id));
+    // No process can be told to pass it over, and another bridge may find the schema. So a registry whose replica lags
+    // gets time to catch up, once for each schema.
+    const Instant end = steady_now() + (lacking_.contains(framed.schema_id) ? Duration{} : time_for_a_keys_schema);
+    for (; decoder_for(framed.schema_id) == nullptr; client_.pause(std::chrono::milliseconds(250))) {
+        if (steady_now() >= end)
+            throw JsonError(fmt::format("perhaps: the registry has no Avro schema {} for its key", framed.schema_id));
+    }
     const std::string json = decode(framed, "key");
     schema::JsonReader reader(json);
     std::vector<std::string> parts;
@@ -110,6 +95,14 @@ std::string_view RecordReader::body_in(const rd_kafka_message_t& record) {
     const std::string_view body = reader.skip();
     reader.expect_end();
     return body;
+}
+
+// For a value that has been decoded.
+DelicateSchema RecordReader::delicate_schema_of(const rd_kafka_message_t& record) const {
+    const std::optional<avro::Framed> framed = avro::unframe(value_of(record));
+    if (!framed) return {};
+    const avro::Decoder& decoder = decoders_.at(framed->schema_id);
+    return decoder.can_be_misread() ? DelicateSchema{framed->schema_id, &decoder.shape()} : DelicateSchema{};
 }
 
 std::string_view RecordReader::with_time(std::string_view body, const rd_kafka_message_t& record) {
@@ -145,13 +138,13 @@ std::string RecordReader::decode(const avro::Framed& framed, std::string_view pa
 avro::Decoder* RecordReader::decoder_for(std::uint32_t schema_id) {
     if (const auto known = decoders_.find(schema_id); known != decoders_.end()) return &known->second;
     const std::optional<std::string> text = avro::fetch_schema(options_.registry, schema_id, client_);
-    if (!text) return nullptr;
+    if (!text) {
+        if (lacking_.size() == most_lacking_schemas) lacking_.clear();
+        lacking_.insert(schema_id);
+        return nullptr;
+    }
     try {
-        avro::Decoder& decoder = decoders_.try_emplace(schema_id, *text).first->second;
-        const auto module = fetch_module(client_);
-        const schema::TypeId type = find_input(*module, options_, options_.message, "--message").type;
-        if (const auto problem = avro::check_units(decoder.shape(), *module, type)) throw avro::BadValue(*problem);
-        return &decoder;
+        return &decoders_.try_emplace(schema_id, *text).first->second;
     } catch (const avro::BadValue& error) {
         throw std::runtime_error(fmt::format("cannot use schema {}: {}", schema_id, error.what()));
     }

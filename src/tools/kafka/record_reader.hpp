@@ -3,13 +3,9 @@
 #pragma once
 
 #include "tools/kafka/avro/decoder.hpp"
-#include "tools/kafka/bridges.hpp"
+#include "tools/kafka/checked_modules.hpp"
 
 namespace tandem::kafka {
-
-// Throws std::runtime_error if the options do not fit the running module. Otherwise a typing mistake would send the
-// whole topic to that for bad records.
-void check_destination(const InOptions& options, PatientClient& client);
 
 // For one thread.
 class RecordReader {
@@ -19,12 +15,14 @@ public:
         bool is_tombstone = false;
         std::string_view body;    // JSON, or empty. It lasts as long as the record, or until `forget_bodies`.
         std::string why_refused;  // Empty unless it is bad.
+        DelicateSchema schema;    // It has no shape unless a module could misread the body.
     };
 
     RecordReader(const InOptions& options, PatientClient& client) : options_(options), client_(client) {}
 
     // Empty for a tombstone that is to be skipped. Throws schema::JsonError if its key names no process.
     std::optional<Input> read(const rd_kafka_message_t& record);
+    [[nodiscard]] bool has_new_schema(const rd_kafka_message_t& record) const;
     void forget_bodies();
     [[nodiscard]] std::size_t bytes_of_bodies() const { return bytes_of_bodies_; }
 
@@ -32,6 +30,7 @@ private:
     std::string process_for(const rd_kafka_message_t& record);
     std::string key_in(const avro::Framed& framed);
     std::string_view body_in(const rd_kafka_message_t& record);
+    [[nodiscard]] DelicateSchema delicate_schema_of(const rd_kafka_message_t& record) const;
     std::string_view with_time(std::string_view body, const rd_kafka_message_t& record);
     std::string decode(const avro::Framed& framed, std::string_view part);
     avro::Decoder* decoder_for(std::uint32_t schema_id);
@@ -40,6 +39,7 @@ private:
     const InOptions& options_;
     PatientClient& client_;
     std::map<std::uint32_t, avro::Decoder> decoders_;
+    std::set<std::uint32_t> lacking_;  // Schemas that the registry has once been without.
     std::deque<std::string> bodies_;
     std::size_t bytes_of_bodies_ = 0;
 };

@@ -52,6 +52,10 @@ PatientClient::PatientClient(ClusterFile cluster, std::size_t first_box, std::fu
 std::optional<rest::Response> PatientClient::try_to_call(const rest::Request& request) {
     try {
         rest::Response response = client_.call(request, 3s);
+        if (response.status == 400 && is_from_earlier_release(response.problem())) {
+            client_.move_on();
+            throw rest::Unreachable(std::string(earlier_release_trouble));
+        }
         logged_trouble_.clear();
         return response;
     } catch (const rest::Unreachable& error) {
@@ -74,8 +78,18 @@ rest::Response PatientClient::ask(const rest::Request& request) {
     return response;
 }
 
-std::shared_ptr<const schema::Schema> fetch_module(PatientClient& client) {
-    return schema::shared_schema(client.ask({.target = "/v1/schema?encoded=true"}).body);
+bool is_from_earlier_release(std::string_view problem) {
+    return problem.starts_with("unknown query parameter");
+}
+
+std::shared_ptr<const schema::Schema> fetch_module(PatientClient& client, std::string_view name) {
+    const std::string target = fmt::format("/v1/schema?encoded=true{}{}", name.empty() ? "" : "&module=", name);
+    return schema::shared_schema(client.ask({.target = target}).body);
+}
+
+std::shared_ptr<const schema::Schema> fetch_module_with(PatientClient& client, std::uint32_t fingerprint) {
+    const std::string target = fmt::format("/v1/schema?encoded=true&message={}", fingerprint);
+    return schema::shared_schema(client.ask({.target = target}).body);
 }
 
 void PatientClient::pause(Duration length) const {

@@ -51,7 +51,13 @@ private:
     std::string logged_trouble_;
 };
 
-// The types of the module that is running.
-std::shared_ptr<const schema::Schema> fetch_module(PatientClient& client);
+// Whether a box has refused a request because its release is earlier than the bridge's. Such a box is passed over.
+bool is_from_earlier_release(std::string_view problem);
+inline constexpr std::string_view earlier_release_trouble = "a box runs an earlier release, and must be upgraded";
+
+// The types of the module with that name, or of the one that is running.
+std::shared_ptr<const schema::Schema> fetch_module(PatientClient& client, std::string_view name = {});
+// Those of a module that has the message with that fingerprint.
+std::shared_ptr<const schema::Schema> fetch_module_with(PatientClient& client, std::uint32_t fingerprint);
 
 }  // namespace tandem::kafka

@@ -121,8 +121,7 @@ private:
         const Shape::Part& branch = part_at(shape, get(value, &avro_value_iface::get_discriminant));
         avro_value_t held;
         check(avro_value_get_current_branch(&value, &held));
-        const auto nulls = std::ranges::count(shape.parts, "null", &Shape::Part::name);
-        if (branch.name == "null" || std::ssize(shape.parts) - nulls == 1) return write(*branch.shape, held);
+        if (branch.name == "null" || !shape.has_several_kinds()) return write(*branch.shape, held);
         out.append(fmt::format(R"({{"{}":)", branch.name));
         write(*branch.shape, held);
         out.append("}");
@@ -131,7 +130,8 @@ private:
     void write_parts(const Shape& shape, avro_value_t& value) {
         const bool is_list = shape.kind == "array";
         out.append(is_list ? "[" : "{");
-        for (std::size_t place = 0, count = get(value, &avro_value_iface::get_size); place < count; ++place) {
+        const std::size_t count = shape.kind == "record" ? shape.parts.size() : get(value, &avro_value_iface::get_size);
+        for (std::size_t place = 0; place < count; ++place) {
             avro_value_t item;
             const char* name = nullptr;
             check(avro_value_get_by_index(&value, place, &item, &name));
@@ -170,6 +170,9 @@ void simplify(boost::json::value& schema, int& maps) {
     for (const char* name : {"type", "name", "namespace", "fields", "symbols", "items", "values", "size"}) {
         if (auto* const member = schema.get_object().if_contains(name)) simplify(kept[name] = std::move(*member), maps);
     }
+    // The library cannot hold a list of records that have no fields. A null takes no bytes either.
+    if (auto* const fields = kept.if_contains("fields"); fields != nullptr && *fields == boost::json::array())
+        fields->get_array().push_back(boost::json::object{{"name", "none"}, {"type", "null"}});
     const bool is_map = kept.contains("values") && kept["type"] == "map";
     schema = is_map ? list_of_pairs(kept["values"], ++maps) : std::move(kept);
 }

@@ -12,11 +12,13 @@ public:
     explicit Decoder(std::string_view schema);
 
     [[nodiscard]] const Shape& shape() const { return shapes_.root(); }
+    [[nodiscard]] bool can_be_misread() const { return can_be_misread_; }
     [[nodiscard]] std::string to_json(std::string_view bytes);
 
 private:
     Datum datum_;
     Shapes shapes_;
+    bool can_be_misread_ = avro::can_be_misread(shapes_.root());
 };
 
 }  // namespace tandem::kafka::avro

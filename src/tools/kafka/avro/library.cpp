@@ -84,18 +84,4 @@ avro_value_t& Datum::read(std::string_view bytes) {
     return value_;
 }
 
-avro_value_t& Datum::cleared() {
-    check(avro_value_reset(&value_));
-    return value_;
-}
-
-void Datum::append_to(std::string& out) {
-    std::size_t size = 0;
-    check(avro_value_sizeof(&value_, &size));
-    out.resize(out.size() + size);
-    const std::unique_ptr<avro_writer_t_, decltype(&avro_writer_free)> writer(
-        avro_writer_memory(out.data() + out.size() - size, static_cast<std::int64_t>(size)), avro_writer_free);
-    check(avro_value_write(writer.get(), &value_));
-}
-
 }  // namespace tandem::kafka::avro

@@ -28,8 +28,6 @@ public:
 
     // Throws BadValue unless the bytes are exactly one value. The schema must have no type that holds itself.
     avro_value_t& read(std::string_view bytes);
-    avro_value_t& cleared();
-    void append_to(std::string& out);
 
 private:
     avro_schema_t schema_ = nullptr;

@@ -68,8 +68,8 @@ Answer ask(const RegistryPlace& place, const std::string& path, const std::strin
 
 [[noreturn]] void give_up(std::string_view what, const Answer& answer) {
     constexpr std::size_t longest = 1000;
-    throw std::runtime_error(fmt::format("the schema registry does not let the bridge {}: {} {:?}", what, answer.status,
-                                         answer.text.substr(0, longest)));
+    throw SchemaRefused(fmt::format("the schema registry does not let the bridge {}: {} {:?}", what, answer.status,
+                                    answer.text.substr(0, longest)));
 }
 
 }  // namespace

@@ -23,7 +23,11 @@ struct Framed {
 std::optional<Framed> unframe(std::string_view bytes);
 std::string frame_for(std::uint32_t schema_id);
 
-// These wait through the registry's outages. They throw std::runtime_error if it refuses, or what `pause` does.
+struct SchemaRefused : std::runtime_error {
+    using std::runtime_error::runtime_error;
+};
+
+// These wait through the registry's outages. They throw SchemaRefused if it refuses, or what `pause` does.
 // Empty if the registry has no Avro schema of that id.
 std::optional<std::string> fetch_schema(const RegistryPlace& place, std::uint32_t id, const PatientClient& client);
 std::uint32_t register_schema(const RegistryPlace& place, const std::string& subject, const std::string& schema,

@@ -23,6 +23,9 @@ struct Shape {
     std::string logical_type;
     std::int64_t scale = 0;   // Of a decimal.
     std::vector<Part> parts;  // Fields, branches or symbols, or else the items of an array or a map.
+
+    // Whether it is a union with more than one branch besides null.
+    [[nodiscard]] bool has_several_kinds() const;
 };
 
 class Shapes {
@@ -44,9 +47,15 @@ private:
     const Shape* root_;
 };
 
-// The unit of a module's field that holds such a time unchanged, or empty if the logical type is no time.
-std::string_view unit_of(std::string_view logical_type);
-// Times pass as numbers. So it is a problem if one meets a field whose type has another unit.
-[[nodiscard]] schema::Problem check_units(const Shape& shape, const schema::Schema& module, schema::TypeId type);
+// The logical type of such a number, or empty if it is no timestamp of Avro's.
+std::string_view timestamp_for(const schema::Schema& module, schema::TypeId id);
+// With its clock. Empty for a plain number.
+std::string describe_unit(const schema::Schema& module, schema::TypeId id);
+
+// A value goes to the cluster as JSON, which has no units and no unions. So it is a problem if a time meets a field of
+// another unit or clock, or a union passes for something else than a variant.
+[[nodiscard]] schema::Problem check_meaning(const Shape& shape, const schema::Schema& module, schema::TypeId type);
+// False if that finds no problem with any module.
+bool can_be_misread(const Shape& shape);
 
 }  // namespace tandem::kafka::avro
