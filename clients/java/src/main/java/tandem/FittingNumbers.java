@@ -29,8 +29,7 @@ final class FittingNumbers extends JsonParserDelegate {
     @Override
     public double getDoubleValue() throws IOException {
         double value = delegate.getDoubleValue();
-        require(!hasToken(JsonToken.VALUE_NUMBER_INT) || new BigDecimal(value).compareTo(getDecimalValue()) == 0,
-                "double");
+        require(Double.isFinite(value) && !roundsInteger(value), "double");
         return value;
     }
 
@@ -38,8 +37,13 @@ final class FittingNumbers extends JsonParserDelegate {
     public float getFloatValue() throws IOException {
         double printed = delegate.getDoubleValue();
         float value = delegate.getFloatValue();
-        require(Float.isFinite(value) && mayPrintAs(value, printed), "float");
+        require(Float.isFinite(value) && !roundsInteger(value) && mayPrintAs(value, printed), "float");
         return value;
+    }
+
+    /** The cluster prints a whole floating-point value with an exponent, or else with its exact digits. */
+    private boolean roundsInteger(double value) throws IOException {
+        return hasToken(JsonToken.VALUE_NUMBER_INT) && new BigDecimal(value).compareTo(getDecimalValue()) != 0;
     }
 
     /** The cluster prints a float with as few digits as tell it from the others, which Java 17 does not always do. */

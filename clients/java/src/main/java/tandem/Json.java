@@ -24,6 +24,7 @@ final class Json {
     private static final int DEEPEST = 4096; // Well above what a cluster lets through.
     private static final double BEYOND_ANY_INTEGER = 1e20;
     private static final double FLOATS_SKIP_INTEGERS = 1 << 24;
+    private static final double DOUBLES_SKIP_INTEGERS = 1L << 53;
 
     /** For the protocol. The caller's own mapper has a say only in bodies. */
     private static final ObjectMapper PLAIN = JsonMapper.builder(JsonFactory.builder()
@@ -43,13 +44,14 @@ final class Json {
         return JsonMapper.builder()
                 .addModule(new Jdk8Module())
                 .addModule(ByteLists.module())
+                .addModule(WholeObjects.module())
                 .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
                 .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
                 .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
                 .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
                 .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
                 .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
-                .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
+                .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS) // A message may have no fields.
                 .build();
     }
 
@@ -126,12 +128,15 @@ final class Json {
 
     /** Puts a box's refusal of a number that {@link ExactNumbers} has marked in the sender's terms. */
     static String explainRefusal(String detail) {
-        return detail.replaceAll("(\\d{17,})\\.5 is not a whole number", "$1 may have been rounded: send a long");
+        return detail.replaceAll(
+                "(\\d{17,}(?=\\.5)|\\d{8,}(?=\\.0{9}1))\\.\\d+ is not a whole number",
+                "$1 may have been rounded: send a long");
     }
 
     /**
      * A large floating-point value may print as one integer and equal another, and nobody can tell which was meant. It
-     * is sent with a half added: a floating-point field reads that as the same value, and an integer field refuses it.
+     * is sent with a fraction too small for a double: a floating-point field reads that as the same value, and an
+     * integer field refuses it.
      */
     private static final class ExactNumbers extends JsonGeneratorDelegate {
         ExactNumbers(JsonGenerator target) {
@@ -164,7 +169,8 @@ final class Json {
             double size = Math.abs(value);
             boolean isInDoubt = size > FLOATS_SKIP_INTEGERS && size < BEYOND_ANY_INTEGER && value == Math.rint(value)
                     && new BigDecimal(printed).compareTo(new BigDecimal(value)) != 0;
-            delegate.writeNumber(isInDoubt ? new BigDecimal(value).toBigInteger() + ".5" : printed);
+            String fraction = size >= DOUBLES_SKIP_INTEGERS ? ".5" : ".0000000001";
+            delegate.writeNumber(isInDoubt ? new BigDecimal(value).toBigInteger() + fraction : printed);
         }
     }
 }

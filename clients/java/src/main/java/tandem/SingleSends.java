@@ -83,6 +83,9 @@ final class SingleSends {
             add(input, new Call(window, wantsReply, outcome));
         } catch (TandemException error) {
             outcome.completeExceptionally(error);
+        } catch (RuntimeException | Error error) { // As from a body's own code. Nobody gets the future.
+            noteComplete(place);
+            throw error;
         }
         return future;
     }

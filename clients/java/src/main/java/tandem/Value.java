@@ -1,11 +1,12 @@
 package tandem;
 
+import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import tandem.TandemException.Kind;
 
-/** A reply, a state or the body of a record, as the cluster gave it. */
+/** A reply, a state or the body of a record, as the cluster gave it. It may be all or part of an input's body. */
 public final class Value {
     private final JsonNode json;
     private final ObjectMapper mapper;
@@ -15,6 +16,7 @@ public final class Value {
         this.mapper = mapper;
     }
 
+    @JsonValue
     public JsonNode json() {
         return json;
     }
