@@ -29,6 +29,12 @@ constexpr Protocol erasures_while_held = protocol_of_0_7_1;
 // A process's log tells of each refusal that reaches no sender.
 constexpr Protocol logged_refusals = protocol_of_0_7_1;
 
+// No line of a batch passes a refused one, whether that has a key or a number.
+constexpr Protocol ordered_refusals = protocol_of_0_7_1;
+
+// A shard keeps its refusal of a client library's input under that input's key.
+constexpr Protocol kept_refusals = protocol_of_0_7_1;
+
 // What boxes send and store.
 
 // A shard that a recovery has set back gets the others' count of restores and their queues of refusals.
@@ -39,6 +45,9 @@ constexpr Protocol obeyed_ledgers = protocol_of_0_7_1;
 
 // A ledger of erasures has the owners of an erased process's producers.
 constexpr Protocol owners_in_ledgers = protocol_of_0_7_1;
+
+// The digest of an input with a key depends only on its value and its token's owner.
+constexpr Protocol portable_keys = protocol_of_0_7_1;
 
 // A process's record says how many of the inputs in its mail are unacknowledged.
 constexpr Protocol saved_queued_inputs = protocol_of_0_7_1;

@@ -76,7 +76,7 @@ void Inputs::add_first_staged() {
     const Staged& staged = staged_[first_staged_++ % staged_.size()];
     Process& to = by_name_.find(staged.process, staged.hash,
                                 [&]() -> Process& { return processes_.emplace_back(Process{.name = staged.process}); });
-    if (to.first == nullptr && to.producer != &latest_producer()) change_producer(to);
+    if (to.first == nullptr && to.shared_producer != &latest_producer()) change_producer(to);
     Call& call = *staged.call;
     call.to = &to;
     call.seq = call.key ? 0 : ++to.numbered;
@@ -101,7 +101,7 @@ void Inputs::on(const to_client::Credit& frame) {
 }
 
 void Inputs::transmit(Process& process, std::size_t most) {
-    if (outbox_ == nullptr || process.abandoned || process.has_expired) return;
+    if (outbox_ == nullptr || process.abandoned || process.needs_producer) return;
     auto* const limit = credits_.limit_on(process.name);
     for (; can_send_next(process) && most > 0; process.unsent = process.unsent->next, --most) {
         Call& call = *process.unsent;
@@ -128,8 +128,8 @@ bool Inputs::can_send_next(const Process& process) {
 }
 
 void Inputs::name_producer_of(const Process& process) {
-    if (std::exchange(named_producer_, process.producer) != process.producer)
-        outbox_->put(from_client::Producer{*process.producer});
+    if (std::exchange(named_producer_, process.producer()) != process.producer())
+        outbox_->put(from_client::Producer{*process.producer()});
 }
 
 void Inputs::attach(Outbox& outbox) {
@@ -199,8 +199,8 @@ void Inputs::on(const to_client::Expired& frame) {
     if (call->copies == 0 && !call->status) {
         go_back(*call);
         // Behind another input it is sent again, since that one's outcome must be found under the old producer.
-        process.has_expired |= call == process.first;
-        if (process.producer == &latest_producer()) producers_.push_back(new_producer(frame.now));
+        process.needs_producer |= call == process.first;
+        if (process.shared_producer == &latest_producer()) producers_.push_back(new_producer(frame.now));
     }
     // Whatever was applied is remembered for the whole grace. Half of it is left for the clocks' errors.
     const auto is_in_doubt = [&, now = rough_wall_time()](const Call& open) {
@@ -219,13 +219,18 @@ void Inputs::change_producer(Process& process) {
     for (const Call* call = process.first; call != nullptr; call = call->next) {
         if (call->copies != 0) return;
     }
-    process.producer = &latest_producer();
-    process.has_expired = false;
+    if (process.own_producer && named_producer_ == process.own_producer.get()) named_producer_ = nullptr;
+    const bool is_spent = std::exchange(process.shared_producer, &latest_producer()) == &latest_producer();
+    process.own_producer = is_spent ? std::make_unique<std::string>(new_producer(rough_wall_time())) : nullptr;
+    const bool are_strays_live = std::exchange(process.gap_may_fill, false);
+    process.needs_producer = process.has_left_gap = false;
     process.numbered = 0;
     process.unsent = process.first;
     for (Call* call = process.first; call != nullptr; call = call->next) {
         // One that has its outcome is not sent again, so it must leave no gap.
         if (call->key) continue;
+        if (std::exchange(call->is_adrift, false) && are_strays_live && !call->status)
+            conclude(*call, Status::abandoned, outcome_lost);
         call->seq = call->status ? process.numbered + 1 : ++process.numbered;
         call->first_sent = {};
     }
@@ -241,7 +246,7 @@ void Inputs::on_gap(CallId id, std::uint64_t expected) {
     if (call == nullptr) return;
     Process& process = *call->to;
     if (call->copies == 0 && !call->status && !will_be_sent(*call)) {
-        if (call->sent_first) process.abandoned = true;
+        if (call->sent_first) (process.has_left_gap ? process.needs_producer : process.abandoned) = true;
         Call* from = process.first;
         while (from != call && from->seq < expected) from = from->next;
         go_back(*from);
@@ -270,7 +275,8 @@ void Inputs::on_failed(CallId id, to_client::Fault fault, ByteView detail) {
     settle(*call->to);
 }
 
-// No blank can take a key's place, so a copy that went unanswered may have been valid, or may be when it arrives.
+// For a refusal that the shard has not kept. A copy that went unanswered may have been valid, or may be when it
+// arrives.
 void Inputs::on_key_refused(Call& call, to_client::Fault fault, ByteView detail) {
     call.kind = kind_of(fault);
     if (!call.is_adrift || fault == to_client::Fault::reused) return conclude(call, Status::refused, detail);
@@ -293,9 +299,13 @@ void Inputs::on_reused(Call& call, ByteView detail) {
 
 void Inputs::on_refused(Call& call, to_client::Fault fault, ByteView detail) {
     if (call.was_overtaken) return conclude(call, Status::abandoned, outcome_lost);
-    // If even the blank is refused, the name or the token is at fault, and no input will ever need the number.
-    // But nothing then tells what became of a copy that went unanswered.
-    if (call.refusal) return conclude(call, call.is_adrift ? Status::abandoned : Status::refused, *call.refusal);
+    // If even the blank is refused, the name or the token is at fault, and nothing tells what became of a copy that
+    // went unanswered. Should the token gain the right later, the next input meets a gap.
+    if (call.refusal) {
+        call.to->has_left_gap = true;
+        call.to->gap_may_fill |= call.is_adrift;
+        return conclude(call, call.is_adrift ? Status::abandoned : Status::refused, *call.refusal);
+    }
     call.kind = kind_of(fault);
     call.refusal = std::make_unique<std::string>(detail);
     go_back(call);
@@ -320,7 +330,10 @@ void Inputs::retry() {
     for (std::size_t turns = retrying_.size(); turns > 0; --turns) {
         Process& process = *retrying_.front();
         settle(process);
-        if (process.has_expired) change_producer(process);
+        if (process.needs_producer) {
+            change_producer(process);
+            settle(process);
+        }
         transmit(process, process.burst);
         retrying_.pop_front();
         process.burst = can_send_next(process) ? std::min(2 * process.burst, largest_burst) : 0;

@@ -2,8 +2,8 @@
 //
 // The cluster applies a number once, so sending again is always safe. Changing an input's number is not: an old copy
 // that turned up later would be applied a second time. Yet a refused input uses up no number, and those behind it need
-// that. So a blank input takes its place. Inputs are renumbered only under a new producer, once the shard has said that
-// the old one has expired and can apply nothing more.
+// that. So a blank input takes its place. Inputs are renumbered only under a new producer, once the old one can apply
+// nothing more: it has expired, or even a blank was refused and has left a gap.
 //
 // An input with a key takes no number, so nothing in the cluster keeps it in order. It travels alone for its process.
 #pragma once
@@ -94,11 +94,18 @@ private:
         Call* last = nullptr;
         Call* unsent = nullptr;  // This call and those after it wait to be sent, or sent again.
         std::uint64_t numbered = 0;
-        const std::string* producer = nullptr;
+        const std::string* shared_producer = nullptr;  // The client's latest when it last began at number 1.
+        std::unique_ptr<std::string> own_producer;     // It has left a gap in the numbers of the shared one.
         std::uint32_t burst = 0;  // How many the next retry sends. Zero unless the process is in `retrying_`.
         std::uint32_t turns = 0;  // How often it stands in line for credit.
         bool abandoned = false;
-        bool has_expired = false;  // Nothing is sent until every copy is answered, and it has a new producer.
+        bool needs_producer = false;  // Nothing is sent until every copy is answered, and it has a new producer.
+        bool has_left_gap = false;    // A blank was refused, so its number is unused.
+        bool gap_may_fill = false;    // A copy with that number went unanswered.
+
+        [[nodiscard]] const std::string* producer() const {
+            return own_producer ? own_producer.get() : shared_producer;
+        }
     };
 
     struct Staged {

@@ -193,7 +193,7 @@ enum class Fault : std::uint8_t {
     // Not taken, because a different input has that number. Nor is any later input to that process on this connection,
     // until that number is sent again.
     reused,
-    declined,  // By the handler. The input's number is used up.
+    declined,  // For good: by the handler, which uses up its number, or by a shard that keeps that under its key.
 };
 
 struct Welcome {

@@ -50,6 +50,10 @@ struct Key {
 
 // The input has no message, because only an earlier module accepts it. Unless it is a repeat, it is refused.
 struct Outdated {
+    // The problem of a probe, which asks whether an input is a repeat without putting its message in the log. No
+    // schema's problem has a control character.
+    static constexpr std::string_view body_is_needed = "\x01";
+
     ByteView problem;
 };
 
@@ -77,7 +81,7 @@ struct InBatch {
     bool is_resent = false;
 };
 
-// The digest that 0.5.0 gave this input, if that differs. A repeat may match either.
+// The digest that an earlier release gave this input, if that differs. A repeat may match either.
 struct FormerDigest {
     InputDigest digest = 0;
 };
@@ -124,8 +128,18 @@ struct Unvouched {};
 // From `since::mail_while_held` on. It is an admin's, so a shard that is held after a restore keeps it as mail.
 struct EvenIfHeld {};
 
-using Any = std::variant<Digest, Producer, Key, Outdated, Follows, ReadBy, Alternative, InBatch, FormerDigest,
-                         Acknowledged, Skips, Caller, ByAdmin, Limits, NoLimits, Owner, Unvouched, EvenIfHeld>;
+// From `since::kept_refusals` on, with a key. If the input is refused, so is every repeat of it that has this note.
+struct KeepsRefusal {};
+
+// From `since::portable_keys` on, with a key. Its digest as a client that spells enumerators the other way would have
+// it: by number in place of by name, or the reverse. A repeat may match this too.
+struct RespeltDigest {
+    InputDigest digest = 0;
+};
+
+using Any =
+    std::variant<Digest, Producer, Key, Outdated, Follows, ReadBy, Alternative, InBatch, FormerDigest, Acknowledged,
+                 Skips, Caller, ByAdmin, Limits, NoLimits, Owner, Unvouched, EvenIfHeld, KeepsRefusal, RespeltDigest>;
 
 }  // namespace input_note
 
@@ -143,6 +157,7 @@ struct InputNotes {
     input_note::Alternative alternative;
     input_note::InBatch in_batch;
     InputDigest former_digest = 0;
+    InputDigest respelt_digest = 0;
     std::optional<std::uint64_t> acknowledged;
     std::optional<input_note::Skips> skips;
     ByteView caller;
@@ -150,6 +165,7 @@ struct InputNotes {
     OwnerId stands_for{};
     bool is_unvouched = false;
     bool even_if_held = false;
+    bool keeps_refusal = false;
 
     [[nodiscard]] OwnerId owner() const { return stands_for != OwnerId::nobody ? stands_for : owner_id(caller); }
 
@@ -174,6 +190,8 @@ struct InputNotes {
         put_if(stands_for != OwnerId::nobody, input_note::Owner{stands_for});
         put_if(is_unvouched, input_note::Unvouched{});
         put_if(even_if_held, input_note::EvenIfHeld{});
+        put_if(keeps_refusal, input_note::KeepsRefusal{});
+        put_if(respelt_digest != 0, input_note::RespeltDigest{respelt_digest});
         put_if(follows, input_note::Follows{});
     }
 
@@ -196,6 +214,8 @@ struct InputNotes {
                                     [&](const input_note::Owner& note) { stands_for = note.id; },
                                     [&](input_note::Unvouched /*note*/) { is_unvouched = true; },
                                     [&](input_note::EvenIfHeld /*note*/) { even_if_held = true; },
+                                    [&](input_note::KeepsRefusal /*note*/) { keeps_refusal = true; },
+                                    [&](const input_note::RespeltDigest& note) { respelt_digest = note.digest; },
                                     [&](const input_note::Follows& /*note*/) { follows = true; }};
         return wire::for_each_frame<input_note::Any>(notes, take).empty();
     }

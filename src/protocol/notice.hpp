@@ -33,6 +33,7 @@ struct Notice {
         replied,    // Only within a shard: `text` is a reply that was deferred.
         forgotten,  // The input has run, and whatever its handler answered is no longer kept.
         perhaps_refused,  // The same, and that may have been a refusal.
+        kept_refusal,     // No handler saw the input, for the reason in `text`, and no copy of it will be applied.
     };
 
     Kind kind = Kind::refused;

@@ -10,7 +10,7 @@ set(script ${CMAKE_CURRENT_BINARY_DIR}/driver.mjs)
 tandem_bundle(${script} driver.ts)
 add_custom_target(conformance_script DEPENDS ${script})
 
-add_library(tandem_scripted_box STATIC binary_front.cpp http_front.cpp script.cpp scripted_box.cpp)
+add_library(tandem_scripted_box STATIC binary_front.cpp http_front.cpp script.cpp scripted_box.cpp storm.cpp)
 target_include_directories(tandem_scripted_box PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(tandem_scripted_box PUBLIC tandem_client tandem_support)
 

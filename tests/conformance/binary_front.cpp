@@ -32,7 +32,7 @@ std::string reply_in(const json::object& answer) {
 }
 
 Fault fault_in(const json::object& refusal) {
-    if (refusal.contains("by_handler")) return Fault::declined;
+    if (refusal.contains("by_handler") || refusal.contains("kept")) return Fault::declined;
     if (refusal.contains("reused")) return Fault::reused;
     return refusal.contains("denied") ? Fault::unauthorized : Fault::refused;
 }
@@ -116,7 +116,8 @@ private:
         const json::object& answer = scripted.as_object();
         const json::value& status = answer.at("status");
         if (answer.contains("compared")) say(to_client::Uncompared{id, answer.at("next").to_number<std::uint64_t>()});
-        if (status == "unknown") return say(to_client::Failed{id, Fault::unknown, ""});
+        if (status == "unknown")
+            return say(to_client::Failed{id, answer.contains("taken") ? Fault::busy : Fault::unknown, ""});
         if (status == "gap") return say(to_client::Gap{id, answer.at("expected").to_number<std::uint64_t>()});
         if (status == "refused") return say(to_client::Failed{id, fault_in(answer), answer.at("detail").as_string()});
         if (status != "expired") return say(to_client::Saved{id, status == "duplicate", reply_in(answer)});

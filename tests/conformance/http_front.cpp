@@ -28,8 +28,8 @@ bool fail_request(Line& line, const json::value& fault) {
     return true;
 }
 
-SentInput input_in(const json::object& sent) {
-    SentInput input;
+SentInput input_in(const json::object& sent, std::string_view accept) {
+    SentInput input{.wants_final_outcome = accept.find("outcomes=final") != std::string_view::npos};
     if (sent.contains("key")) {
         input.key = sent.at("key").as_string();
     } else {
@@ -40,11 +40,11 @@ SentInput input_in(const json::object& sent) {
     return input;
 }
 
-bool answer_inputs(Line& line, const std::string& body) {
+bool answer_inputs(Line& line, const std::string& body, std::string_view accept) {
     std::string answers;
     std::istringstream lines(body);
     for (std::string text; std::getline(lines, text);) {
-        const json::value answer = line.script.answer(input_in(json::parse(text).as_object()));
+        const json::value answer = line.script.answer(input_in(json::parse(text).as_object(), accept));
         if (is_fault(answer)) return fail_request(line, answer);
         answers += json::serialize(answer) + '\n';
     }
@@ -94,8 +94,10 @@ bool answer_query(Line& line, const std::string& target, const std::string& body
     return true;
 }
 
-bool answer(Line& line, const std::string& target, const std::string& body) {
-    if (target == "/v1/inputs") return answer_inputs(line, body);
+bool answer(Line& line, const http::request<http::string_body>& request) {
+    const std::string target(request.target());
+    const std::string& body = request.body();
+    if (target == "/v1/inputs") return answer_inputs(line, body, request[http::field::accept]);
     if (target.starts_with("/v1/query")) return answer_query(line, target, body);
     if (target.starts_with("/v1/outputs?")) {
         const json::value reader = json::parse(body);
@@ -125,7 +127,7 @@ void speak_http(Line& line) {
     for (bool goes_on = true; goes_on;) {
         http::request<http::string_body> request;
         http::read(line.socket, unread, request);
-        goes_on = line.is_frozen || answer(line, std::string(request.target()), request.body());
+        goes_on = line.is_frozen || answer(line, request);
     }
 }
 

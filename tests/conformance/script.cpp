@@ -23,6 +23,7 @@ bool is_fault(const json::value& answer) {
 Script::Script(const json::object& played) {
     if (played.contains("script")) {
         steps_ = played.at("script").as_array();
+        if (played.contains("optional_step")) optional_step_ = played.at("optional_step").as_array();
         return;
     }
     faults_ = played.at("faults").as_object();
@@ -31,6 +32,7 @@ Script::Script(const json::object& played) {
 
 json::value Script::answer(const SentInput& input) {
     const std::lock_guard lock(mutex_);
+    if (storm_) return storm_->answer(input);
     if (faults_) {
         json::value honest = serve(input);
         const auto* const fault = faults_->find(std::to_string(input.amount.value_or(0)));
@@ -52,6 +54,8 @@ json::value Script::answer(const std::string& request) {
 
 json::value Script::next_step(const std::string& request) {
     if (played_ < steps_.size() && steps_[played_].at(0).as_string() == request) return steps_[played_++].at(1);
+    if (!optional_step_.empty() && optional_step_[0].as_string() == request)
+        return std::exchange(optional_step_, {})[1];
     mistakes_.push_back(fmt::format("after {} steps it sent: {}", played_, request));
     return "turn away";  // So that the driver ends.
 }
@@ -78,9 +82,9 @@ std::vector<std::string> Script::mistakes() const {
     return all;
 }
 
-std::vector<std::int64_t> Script::applied() const {
+std::vector<std::int64_t> Script::applied() {
     const std::lock_guard lock(mutex_);
-    return applied_;
+    return storm_ ? storm_->finish() : applied_;
 }
 
 }  // namespace tandem::conformance

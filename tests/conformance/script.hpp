@@ -9,14 +9,9 @@
 #include <string>
 #include <vector>
 
-namespace tandem::conformance {
+#include "conformance/storm.hpp"
 
-struct SentInput {
-    std::string producer;
-    std::uint64_t seq = 0;
-    std::string key;                     // Empty if it has a number.
-    std::optional<std::int64_t> amount;  // Empty for a blank.
-};
+namespace tandem::conformance {
 
 // One of a stream's scripted events, such as "gap 3 9".
 struct StreamEvent {
@@ -34,13 +29,14 @@ bool is_fault(const boost::json::value& answer);
 class Script {
 public:
     explicit Script(const boost::json::object& played);
+    explicit Script(Storm storm) : storm_(std::move(storm)) {}
 
     boost::json::value answer(const SentInput& input);
     boost::json::value answer(const std::string& request);
 
     // What the library has sent that it should not have, and what it has left out.
     [[nodiscard]] std::vector<std::string> mistakes() const;
-    [[nodiscard]] std::vector<std::int64_t> applied() const;
+    [[nodiscard]] std::vector<std::int64_t> applied();
 
 private:
     boost::json::value next_step(const std::string& request);
@@ -48,9 +44,12 @@ private:
 
     mutable std::mutex mutex_;
     boost::json::array steps_;
+    boost::json::array optional_step_;
     std::size_t played_ = 0;
     std::vector<std::string> mistakes_;
     std::map<std::string, char> letters_;  // Of producers.
+
+    std::optional<Storm> storm_;
 
     // For a case with no script.
     std::optional<boost::json::object> faults_;

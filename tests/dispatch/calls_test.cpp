@@ -163,7 +163,7 @@ TEST_F(KeyedLines, AreGivenUpBehindOneThatIsRefused) {
     const std::vector<SentRequest> lines = rig.sent();
     rig.answer(lines.at(0).id, answer::NotFound{});
     rig.answer(lines.at(1).id, answer::Busy{});
-    EXPECT_THAT(outcomes->seen, ElementsAre(testing::Ne("1 unknown"), "2 unknown"));
+    EXPECT_THAT(outcomes->seen, ElementsAre(testing::Ne("1 unknown"), "2 busy"));
     ASSERT_TRUE(send_line(3));
     EXPECT_NE(rig.sent().at(0).notes.in_batch.after, 0);
 }

@@ -54,6 +54,21 @@ TEST_F(Binary, TellsOfABoxThatItMissesOnlyAClientThatKnowsTheFrame) {
         ASSERT_FALSE(std::holds_alternative<to_client::Outlook>(frame));
 }
 
+TEST_F(Binary, ABlankIsStillKnownAfterManyOtherInputs) {
+    support::wait_settled(cluster);
+    const std::string blank = R"({"to":"tally/a","producer":"p","seq":2,"blank":true})";
+    ASSERT_TRUE(add(1, "{}").ok());
+    Speaker client(connect(), admin_token());
+    client.say(from_client::Input{1, "tally/a", 2, ""});
+    client.next<to_client::Saved>();
+    std::string batch;
+    for (std::uint64_t seq = 3; seq < 9000; ++seq) batch += line("a", seq) + "\n";
+    ASSERT_TRUE(support::eventually([&] {
+        return insist({"POST", "/v1/inputs", batch}).body.find("unknown") == std::string::npos;
+    }));
+    EXPECT_THAT(insist({"POST", "/v1/inputs", blank}).body, testing::Not(testing::HasSubstr("compared")));
+}
+
 TEST_F(Binary, RefusesADescriptionThatWouldTakeLongToSearch) {
     description::Module module{.types = {{.kind = description::Kind::structure, .name = "S"}}};
     for (std::uint32_t fingerprint = 1; fingerprint <= 20'000; ++fingerprint)

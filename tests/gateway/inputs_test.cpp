@@ -209,6 +209,47 @@ TEST_F(Inputs, ABatchAppliesNothingToAProcessBehindItsRefusedKey) {
     EXPECT_THAT(statuses(call("POST", "/v1/inputs", batch)), testing::ElementsAre("refused", "unknown", "saved"));
 }
 
+TEST_F(Inputs, NorBehindItsDeniedKey) {
+    const rest::Response made = call("POST", "/v1/tokens", R"({"name":"adder","role":"send","messages":["Add"]})");
+    const Headers headers{{"Authorization", "Bearer " + std::string(made.json().at("token").as_string())}};
+    const std::string batch = R"({"to":"tally/a","type":"Say","body":{},"key":"1"}
+                                 {"to":"tally/a","type":"Add","body":{},"key":"2"})";
+    EXPECT_THAT(statuses(insist({"POST", "/v1/inputs", batch, headers})), ElementsAre("refused", "unknown"));
+}
+
+TEST_F(Inputs, ALibrarysRefusedKeysStayRefusedThoughADeployMakesThemValid) {
+    ASSERT_EQ(cluster.tandem({"deploy", TALLY4_MODULE}).status, 0);
+    support::wait_settled(cluster);
+    const std::string batch = R"({"to":"tally/a","type":"Echo","body":{"remark":"1"},"key":"1"}
+                                 {"to":"tally/a","type":"Echo","body":{"remark":"2"},"key":"2"}
+                                 {"to":"tally/a","type":"Add","body":{"amount":3},"key":"3"})";
+    const auto post = [&](const std::string& lines, const std::string& parameter = ";outcomes=final") {
+        std::vector<std::string> told;
+        EXPECT_TRUE(support::eventually([&] {
+            const rest::Response answer =
+                call("POST", "/v1/inputs", lines, {{"Accept", "application/x-ndjson" + parameter}});
+            return answer.ok() && std::ranges::count(told = statuses(answer), "unknown") == 0;
+        }));
+        return told;
+    };
+    const auto is_applied = testing::AnyOf("saved", "duplicate");
+    EXPECT_THAT(post(batch), ElementsAre("refused", "refused", is_applied));
+    ASSERT_EQ(cluster.tandem({"deploy", TALLY1_MODULE}).status, 0);
+    EXPECT_THAT(post(batch), ElementsAre("refused", "refused", is_applied));
+    EXPECT_THAT(post(R"({"to":"tally/a","type":"Echo","body":{},"key":"1"})"), ElementsAre(is_applied));
+    EXPECT_THAT(post(R"({"to":"tally/a","type":"Echo","body":{"remark":"2"},"key":"2"})", ""), ElementsAre(is_applied));
+}
+
+TEST_F(Inputs, ALineThatARateHoldsBackSaysSoToALibrary) {
+    const rest::Response made = call("POST", "/v1/tokens", R"({"name":"slow","role":"send","rate":1})");
+    const std::string token(made.json().at("token").as_string());
+    std::string batch;
+    for (int key = 0; key < 50; ++key) batch += line(std::to_string(key), 1) + "\n";
+    const Headers headers{{"Authorization", "Bearer " + token}, {"Accept", "application/x-ndjson;outcomes=final"}};
+    EXPECT_THAT(insist({"POST", "/v1/inputs", batch, headers}).body,
+                HasSubstr(R"({"status":"unknown","taken":false,"over_rate":true})"));
+}
+
 TEST_F(Inputs, ABatchOverTheLimitAppliesNothing) {
     std::string batch;
     for (std::uint64_t seq = 1; seq <= 10'000; ++seq) batch += line("a", seq) + "\n";

@@ -72,6 +72,11 @@ class OddAnswers(unittest.TestCase):
         client.send("a/b", "Add")
         self.assertEqual(self.bearers, ["Bearer first", "Bearer second"])
 
+    def test_spends_no_patience_on_its_tokens_rate(self) -> None:
+        lines = [b'{"status":"unknown","taken":false,"over_rate":true}\n'] * 4 + [b'{"status":"saved"}\n']
+        self.connect(lambda _: answer(lines.pop(0)), patience=1e-9).send("a/b", "Add")
+        self.assertEqual(lines, [])
+
     def test_leaves_a_silent_zone_in_one_move(self) -> None:
         """The first four boxes that are called on are the zone."""
         zone: list[int] = []
@@ -148,7 +153,8 @@ class OddAnswers(unittest.TestCase):
         client = self.connect(lambda _: answer(b'{"status":"saved"}'))
         client.send("a/b", "A")
         client.ask("a/b", "A")
-        self.assertEqual(self.accepted, ["application/x-ndjson;replies=immediate", "*/*"])
+        lines = "application/x-ndjson;outcomes=final"
+        self.assertEqual(self.accepted, [lines + ";replies=immediate", lines])
 
     def test_an_ask_whose_reply_is_out_of_reach_is_unknown(self) -> None:
         for members in (b'"forgotten":true', b'"reply":' + b"[" * 100_000 + b"]" * 100_000):

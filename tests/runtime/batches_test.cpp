@@ -5,12 +5,19 @@ namespace {
 
 class Batches : public Story {
 protected:
+    explicit Batches(Protocol protocol = newest_protocol) : Story(protocol) {}
+
     answer::Any line(std::string_view producer, std::uint64_t seq, std::int64_t amount, const InputNotes& notes) {
         return rig.ask(request::Input{a, producer_id(producer), seq, encode_message(Script{{{add, amount}}})}, notes);
     }
     static InputNotes place(std::uint64_t line, bool is_resent = false) {
         return {.in_batch = {7, line, line - 1, is_resent}};
     }
+};
+
+class BatchesBeforeTheUpgrade : public Batches {
+protected:
+    BatchesBeforeTheUpgrade() : Batches(oldest_protocol) {}
 };
 
 TEST_F(Batches, NoLineIsAppliedAheadOfOneThatWasLost) {
@@ -30,7 +37,16 @@ TEST_F(Batches, NorBehindALostLineThatReusesANumberEvenWithATrueRepeatBetween) {
     EXPECT_EQ(rig.state(a).total, 3);
 }
 
-TEST_F(Batches, ARefusedLineIsNotAppliedAfterALaterOne) {
+TEST_F(Batches, NoLineIsAppliedBehindARefusedNumberWhichItsGatewayMayRepeat) {
+    InputNotes refused = place(1);
+    refused.outdated = "not yet";
+    EXPECT_TRUE(is<answer::Refused>(line("till", 1, 500, refused)));
+    EXPECT_TRUE(is<answer::Busy>(line("office", 1, 1, place(2))));
+    EXPECT_TRUE(is<answer::Saved>(line("office", 1, 1, {.in_batch = {7, 2, 0, true}})));
+    EXPECT_EQ(rig.state(a).total, 1);
+}
+
+TEST_F(BatchesBeforeTheUpgrade, ARefusedLineIsNotAppliedAfterALaterOne) {
     InputNotes refused = place(1);
     refused.outdated = "not yet";
     EXPECT_TRUE(is<answer::Refused>(line("till", 1, 500, refused)));

@@ -65,6 +65,17 @@ function numbersIn([, batch]: [string, string]): number[] {
     return batch.split("\n").map((line) => (JSON.parse(line) as { seq: number }).seq);
 }
 
+test("a token's rate uses no patience", async () => {
+    const lines = [...Array<string>(4).fill('"unknown","taken":false,"over_rate":true'), '"saved"'];
+    const box: RequestListener = (_request, response) => response.end(`{"status":${lines.shift() ?? ""}}`);
+    await withBoxes([box], (client) => client.send("a/b", "Add", {}).then(() => undefined), {
+        silenceMs: 3_600_000,
+        heartbeatMs: Infinity,
+        patienceMs: 5,
+    });
+    assert.deepEqual(lines, []);
+});
+
 test("an ask holds no connection for a deferred reply, but asks again", async () => {
     const answers = ['"deferred":true', '"deferred":true', '"reply":7', '"deferred":true', '"forgotten":true'];
     const accepted = new Set<string | undefined>();
@@ -80,7 +91,7 @@ test("an ask holds no connection for a deferred reply, but asks again", async ()
         await client.send("a/b", "Slow", {});
         await assert.rejects(client.ask("a/b", "Old", {}), { kind: "unknown", message: /no longer has its reply/ });
     });
-    assert.deepEqual([...accepted], ["application/x-ndjson;replies=immediate"]);
+    assert.deepEqual([...accepted], ["application/x-ndjson;outcomes=final;replies=immediate"]);
 });
 
 test("sends share a batch, and what is turned away goes again under the same numbers", async () => {

@@ -30,7 +30,7 @@ class Caller(Protocol):
 
 
 class Input:
-    __slots__ = ("members", "caller", "place", "seq", "first_sent", "refusal", "key", "is_adrift")
+    __slots__ = ("members", "caller", "place", "seq", "first_sent", "refusal", "key", "was_sent", "is_adrift")
 
     def __init__(self, members: bytes, caller: Caller, place: int, key: bytes = b"") -> None:
         self.members = members  # The JSON of `type` and `body`, and the line's closing brace.
@@ -40,11 +40,12 @@ class Input:
         self.first_sent = 0.0  # By the wall clock, which goes on while the machine sleeps.
         self.refusal: TandemError | None = None  # While this is set, a blank is sent in the input's place.
         self.key = key  # As JSON. If it has one, it takes no number.
+        self.was_sent = False  # It has a key, and a copy of it may have reached a box.
         self.is_adrift = False  # It has a key, and a copy of it went unanswered.
 
 
 class _Nobody:
-    """Hears of the blanks that take the numbers of inputs that were given up."""
+    """Hears of what is sent to shut out the stray copies of inputs that were given up."""
 
     wants_reply = False
 
@@ -53,6 +54,9 @@ class _Nobody:
 
     def failed(self, item: Input, error: TandemError) -> None:
         pass
+
+
+NOBODY = _Nobody()
 
 
 def is_sound(answer: Answer) -> bool:
@@ -64,6 +68,11 @@ def is_sound(answer: Answer) -> bool:
     if "compared" in answer and type(answer["next"]) is not int:
         return False
     return status in ("saved", "duplicate", "unknown") or (status == "refused" and "detail" in answer)
+
+
+def is_unanswered(answer: Answer) -> bool:
+    """Whether the line may have had an effect that its answer does not tell."""
+    return answer["status"] == "unknown" and "taken" not in answer
 
 
 def error_of_refusal(answer: Answer) -> TandemError:
@@ -134,7 +143,7 @@ class Numbering:
     def shut_out_strays(self) -> None:
         """A stray copy of an input that was given up must not follow a later input."""
         while self._numbered < self._sent:
-            blank = Input(b"", _Nobody(), 0)
+            blank = Input(b"", NOBODY, 0)
             blank.refusal = TandemError("refused", "")
             self._number(blank)
 
@@ -170,7 +179,7 @@ class Numbering:
             elif status == "saved" or status == "duplicate" or "by_handler" in answer:
                 self._conclude(item, answer)
             elif status in ("unknown", "gap", "expired") or is_behind_reuse:
-                if status == "unknown":
+                if is_unanswered(answer):
                     self._adrift = max(self._adrift, item.seq)
                 still_open.append(item)
                 continue

@@ -25,7 +25,8 @@ _BATCH_LINES = 2000
 _FEWEST_LINES = 32
 _BATCH_BYTES = 500_000
 _TOO_LARGE = 413
-_NO_WAITING = "application/x-ndjson;replies=immediate"  # The box then waits for no deferred reply.
+_ANSWERS = "application/x-ndjson;outcomes=final"
+_NO_WAITING = _ANSWERS + ";replies=immediate"  # The box then waits for no deferred reply.
 _STALLED = "the process is overloaded, or its shard is stopped"
 
 
@@ -82,6 +83,7 @@ class Sender:
         self._workers = 0
         self._busy_workers = 0
         self._asks = 0  # In flight.
+        self._progress_at = 0.0  # The latest of any destination.
         self._most_bytes = _BATCH_BYTES  # Lowered when something on the way, such as a proxy, finds a batch too large.
         self._most_lines = _BATCH_LINES
 
@@ -172,18 +174,24 @@ class Sender:
             if batch.parts and (size > room or wants_reply):
                 break
             batch.wants_reply = wants_reply
-            batch.parts.append((waiting.popleft(), len(lines)))
+            to = waiting.popleft()
+            if to.failures == 0:  # It has only been waiting behind others, which is no stall while they get on.
+                to.progress_at = max(to.progress_at, self._progress_at)
+            batch.parts.append((to, len(lines)))
             batch.lines += lines
             batch.size += size
         return batch
 
     def _post(self, batch: _Batch) -> tuple[list[Answer] | None, TandemError]:
         """There are no answers if no box took the batch."""
+        stalled: list[Answer] = []  # The answers of a box that took no line, and so is left.
+
         def parse(text: bytes) -> list[Answer]:
             answers: list[Answer] = json.loads(b"[%b]" % text.strip().replace(b"\n", b","))
             if len(answers) != len(batch.lines) or not all(map(is_sound, answers)):
                 raise ValueError("the answer is malformed")
-            if all(answer["status"] == "unknown" for answer in answers):
+            if all(answer["status"] == "unknown" and "over_rate" not in answer for answer in answers):
+                stalled.extend(answers)
                 raise TandemError("unavailable", _STALLED)
             return answers
 
@@ -191,7 +199,7 @@ class Sender:
         timing = self._boxes.timing
         if batch.wants_reply and failures:
             timing = timing._replace(silence=max(timing.silence, min(_LONGEST_REPLY, timing.patience)))
-        request = Request("POST", "/v1/inputs", b"".join(batch.lines), "*/*" if batch.wants_reply else _NO_WAITING)
+        request = Request("POST", "/v1/inputs", b"".join(batch.lines), _ANSWERS if batch.wants_reply else _NO_WAITING)
         exchange = Exchange(self._boxes, request, failures, timing)
         try:
             answers = exchange.whole(parse)
@@ -203,7 +211,7 @@ class Sender:
             if error.kind == "denied" or not exchange.has_left:
                 return None, error
             answer = {"status": "unread" if error.kind == "refused" else "unknown", "detail": str(error)}
-            return [answer] * len(batch.lines), error
+            return stalled or [answer] * len(batch.lines), error
 
     def _follow_credit(self, batch: _Batch, trouble: TandemError) -> None:
         """A full batch that got no answer may have been given up while it waited for its turn."""
@@ -227,9 +235,11 @@ class Sender:
         for to, count in batch.parts:
             if answers is not None and to.settle(answers[first:first + count]):
                 to.failures = 0
-                to.progress_at = now
             else:
                 to.failures += 1
+            if answers is not None and (to.failures == 0 or "over_rate" in answers[first]):
+                # A token's rate holds an input back only until its turn comes, so that uses no patience.
+                to.progress_at = self._progress_at = now
             first += count
             if is_hopeless or now - to.progress_at > self._boxes.timing.patience:
                 to.give_up(trouble)

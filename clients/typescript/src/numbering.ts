@@ -28,6 +28,15 @@ export function errorOfRefusal({ detail, denied }: { detail: string; denied?: bo
     return denied ? new TandemError("denied", detail, 403) : new TandemError("refused", explainRefusal(detail));
 }
 
+interface Refused {
+    status: "refused";
+    detail: string;
+    denied?: boolean;
+    reused?: boolean;
+    by_handler?: boolean;
+    kept?: boolean;
+}
+
 interface Expired {
     status: "expired";
     now: number;
@@ -36,12 +45,17 @@ interface Expired {
 
 export type Answer =
     | ({ status: "saved" | "duplicate" } & Applied)
-    | ({ status: "refused"; detail: string; denied?: boolean; reused?: boolean; by_handler?: boolean } & Applied)
+    | (Refused & Applied)
     /** The request was turned down before any box looked at the line, so this says nothing of earlier copies. */
     | { status: "unread"; detail: string }
     | { status: "gap"; expected: number }
     | Expired
-    | { status: "unknown" };
+    | { status: "unknown"; taken?: false; over_rate?: true };
+
+/** Whether the line may have had an effect that its answer does not tell. */
+export function isUnanswered(answer: Answer): boolean {
+    return answer.status === "unknown" && answer.taken === undefined;
+}
 
 export interface Input {
     /** The members `type` and `body`, as JSON. */
@@ -110,14 +124,11 @@ const longestReplyMs = 20_000;
 const numberTaken = "another input has one of this client's numbers";
 const outcomeLost = "the cluster no longer knows what became of it";
 
+/** Hears of what is sent to shut out the stray copies of inputs that were given up. */
+export const nobody = { wantsReply: false, resolve: () => undefined, reject: () => undefined };
+
 /** Takes the number of an input that was given up. */
-const blank = {
-    json: "",
-    refusal: new TandemError("refused", ""),
-    wantsReply: false,
-    resolve: () => undefined,
-    reject: () => undefined,
-};
+const blank = { ...nobody, json: "", refusal: new TandemError("refused", "") };
 
 export class Numbering {
     private queue: Numbered[] = [];
@@ -182,7 +193,7 @@ export class Numbering {
         let isBehindReuse = false;
         for (const [line, input] of sent.entries()) {
             const answer = answers[line] ?? { status: "unknown" };
-            if (answer.status === "unknown") this.adrift = Math.max(this.adrift, input.seq);
+            if (isUnanswered(answer)) this.adrift = Math.max(this.adrift, input.seq);
             if ("compared" in answer && (answer.next ?? 0) > this.sent + 1) {
                 deadEnd = numberTaken; // As when this machine was put back to a snapshot.
                 input.reject(this.doubt(deadEnd));

@@ -53,6 +53,7 @@ export class Order {
     }
 
     private admit(input: Input): boolean {
+        if (this.keyed.shutOutStrays()) return false;
         if (input.key !== undefined) this.numbering.shutOutStrays();
         const [own, other] = input.key === undefined ? [this.numbering, this.keyed] : [this.keyed, this.numbering];
         if (other.size > 0) return false;

@@ -14,7 +14,7 @@ const fewestLines = 32;
 const batchBytes = 500_000;
 const tooLarge = 413;
 // A box that waited for a deferred reply would hold one of those connections. So the client asks again instead.
-const noWaiting = "application/x-ndjson;replies=immediate";
+const noWaiting = "application/x-ndjson;outcomes=final;replies=immediate";
 const longestReplyPauseMs = 500;
 
 interface Destination {
@@ -42,6 +42,8 @@ export class Sender {
     private readonly destinations = new Map<string, Destination>();
     private readonly ready = new Set<Destination>();
     private batches = 0;
+    /** The latest of any destination. */
+    private progressAt = 0;
     /** Lowered when something on the way, such as a proxy, finds a batch too large. */
     private mostBytes = batchBytes;
     /** Lowered by a box that is short of time, and doubled by each answer that sets no limit. */
@@ -92,6 +94,8 @@ export class Sender {
             // A huge input goes alone, so that no other is refused with it.
             if (bytes > room && batch.parts.length > 0) break;
             this.ready.delete(to);
+            // It has only been waiting behind others, which is no stall while they get on.
+            if (to.failures === 0) to.progressAt = Math.max(to.progressAt, this.progressAt);
             batch.parts.push({ to, lines: lines.length });
             batch.lines.push(...lines);
             batch.bytes += bytes;
@@ -111,9 +115,10 @@ export class Sender {
         for (const { to, lines: count } of parts) {
             const progressed =
                 answers !== undefined && to.inputs.settle(answers.slice(first, first + count), performance.now());
+            // A token's rate holds an input back only until its turn comes, so that uses no patience.
+            if (progressed || "over_rate" in (answers?.[first] ?? {})) to.progressAt = this.progressAt = performance.now();
+            to.failures = progressed ? 0 : to.failures + 1;
             first += count;
-            if (progressed) Object.assign(to, { failures: 0, progressAt: performance.now() });
-            else ++to.failures;
             const hopeless =
                 !answers || this.boxes.closed || performance.now() - to.progressAt > this.boxes.timing.patienceMs;
             if (hopeless) to.inputs.giveUp(trouble);

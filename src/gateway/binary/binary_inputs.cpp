@@ -1,5 +1,6 @@
 #include "gateway/binary/binary_inputs.hpp"
 
+#include "base/protocol_12.hpp"
 #include "gateway/http/identity.hpp"
 #include "gateway/http/text.hpp"
 #include "gateway/refusal.hpp"
@@ -68,13 +69,14 @@ void BinaryInputs::pass_on(const Grant& token, const from_client::Input& input, 
     if (token.limits.is_narrow() && !message.empty()) require_message(token, name_of(message));
     services_.note_sender(token, notes);
     caller->set_terms(token.terms);
-    const bool is_converted = message.data() != input.message.data();
+    const bool is_converted = !input.message.empty() && message.data() != input.message.data();
     if (is_converted) notes.digest = digest_from(hash64(input.message));
     if (const Catalog& catalog = services_.catalog; !input.message.empty())
         is_converted ? catalog.note_modules(notes) : catalog.note_modules_for_unconverted(notes);
     request::Input request{input.to, producer_.value_or(ProducerId{}), input.seq, message};
     if (!key.empty()) {
         name_by_key(key, request, notes);
+        notes.keeps_refusal = services_.calls().speaks(since::kept_refusals);
         notes.digest = digest_under_key(token, input.message);
     } else if (input.seq == 1 || has_expiring_producer()) {
         notes.producer = producer_name_;

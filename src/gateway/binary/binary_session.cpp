@@ -388,8 +388,9 @@ private:
 
     void send_saved(CallId id, bool duplicate, ByteView reply) {
         if (!reply.empty()) {
-            const std::optional<Notice> refusal = notice_in(reply, Notice::Kind::refused);
-            if (refusal) return fail(id, Fault::declined, refusal->text);
+            const std::optional<Notice> notice = unseal<Notice>(reply);
+            if (notice && (notice->kind == Notice::Kind::refused || notice->kind == Notice::Kind::kept_refusal))
+                return fail(id, Fault::declined, notice->text);
             describe_type_of(reply);
         }
         send(to_client::Saved{id, duplicate, reply});

@@ -43,6 +43,7 @@ struct alignas(64) Call {
     RequestKind kind = RequestKind::other;  // An input's, as it was last sent.
     bool was_withheld = false;
     bool has_key = false;
+    bool is_line = false;  // It has a place in its caller's batch.
     std::uint16_t ticket_issue = 0;
     // A deferred series is sent again in bursts, which shrink while its process turns them away and double otherwise.
     std::uint16_t burst = first_burst;

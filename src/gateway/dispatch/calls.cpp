@@ -98,13 +98,12 @@ bool Calls::send_input(const request::Input& input, std::shared_ptr<Caller> call
     Call& call = slots_[slot];
     call.series = series;
     call.seq = input.seq;
-    call.has_key = input.has_key();
     if (!unsent_producer.empty()) {
         auto& shared = call.caller->latest_producer_;
         if (!shared || *shared != unsent_producer) shared = boost::make_local_shared<std::string>(unsent_producer);
         call.unsent_producer = shared;
     }
-    if (call.caller->batch_) call.caller->batch_->add(call.number, input.process);
+    join_batch(call, input);
     join_series(slot);
     offer(slot);
     return true;
@@ -132,7 +131,7 @@ Calls::Slot Calls::enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::u
     call.in_series = {};
     call.attempts = {};
     call.clearance = {};
-    call.was_withheld = false;
+    call.was_withheld = call.is_line = false;
     call.burst = call.left_of_burst = Call::first_burst;
     call.series = 0;
     call.seq = 0;

@@ -196,6 +196,7 @@ private:
     void resend_if_overdue(ShardId shard);
 
     // Batches, deferred replies and splits.
+    static void join_batch(Call& call, const request::Input& input);
     [[nodiscard]] bool follows_line_given_up(const Call& call);
     static void settle_line(const Call& call, const answer::Any& answer);
     [[nodiscard]] bool could_overtake_refused_key(const request::Input& input, const Caller& caller) const;

@@ -119,7 +119,8 @@ bool Calls::absorbs(Slot slot, RequestId id, const answer::Any& answer) {
     const auto* gap = std::get_if<answer::Gap>(&answer);
     if (is_busy && follows_line_given_up(call)) {
         const std::uint64_t tag = call.tag;
-        release(slot)->on_failure(tag, Failure::unknown);
+        const Failure failure = call.attempts.has_open() ? Failure::unknown : Failure::busy;
+        release(slot)->on_failure(tag, failure);
         return true;
     }
     if (call.stage != Stage::sent && (is_busy || gap != nullptr)) return true;

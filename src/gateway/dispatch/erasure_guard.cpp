@@ -6,8 +6,8 @@ namespace tandem {
 namespace {
 
 // A probe passes for an input that only an earlier module accepts, so a shard of any protocol can judge it: it answers
-// a repeat as usual, and refuses anything else with this text. No schema's problem has a control character.
-constexpr std::string_view body_is_needed = "\x01";
+// a repeat as usual, and refuses anything else with this text.
+constexpr std::string_view body_is_needed = input_note::Outdated::body_is_needed;
 
 }  // namespace
 

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "base/protocol_11.hpp"
+#include "base/protocol_12.hpp"
 #include "gateway/dispatch/deployer.hpp"
 #include "gateway/http/accept.hpp"
 #include "gateway/http/identity.hpp"
@@ -23,6 +24,7 @@ struct JsonInput {
     std::string outdated;
     bool expires = false;  // Its producer does.
     schema::Handling handling = schema::Handling::strict;
+    bool is_key_withheld = false;  // It has a key, which no shard is to see since the input is denied or invalid.
 
     void set_number(std::string_view producer, std::string_view producer_field, std::uint64_t seq,
                     std::string_view seq_field) {
@@ -62,6 +64,7 @@ struct JsonInput {
     }
 
     void set_message(Services& services, const Grant& token, std::string_view name, std::string_view json) {
+        is_key_withheld = input.has_key();
         require_message(token, name);
         Catalog& catalog = services.catalog;
         try {
@@ -69,12 +72,15 @@ struct JsonInput {
         } catch (const OutdatedInput& refusal) {
             notes.outdated = outdated = refusal.what();
         } catch (const UnfitInput& refusal) {
-            // The shard gives this refusal back if it runs that module. With no number or key, nothing else can happen.
-            outdated = refusal.what();
-            input = {input.process};
-            notes = {.outdated = outdated, .even_if_held = notes.even_if_held};
-            return catalog.note_modules(notes);
+            // The shard gives this refusal back if it runs that module.
+            notes.outdated = outdated = refusal.what();
+            if (!notes.keeps_refusal) {  // With no number or key, nothing else can happen.
+                input = {input.process};
+                notes = {.outdated = outdated, .even_if_held = notes.even_if_held};
+                return catalog.note_modules(notes);
+            }
         }
+        is_key_withheld = false;
         catalog.note_modules(notes);
         const JsonDigests digests = digests_of_json(name, json, input.seq == 0 ? holder_of(token) : std::string());
         notes.digest = digests.by_value;
@@ -130,7 +136,7 @@ Status status_of(const answer::Refused& refused) {
     return is_denial(refused.detail) ? Status::forbidden : Status::bad_request;
 }
 
-// Appends the line for an input that has used up its number. False for any other answer.
+// Appends the line for an input whose outcome its shard has recorded. False for any other answer.
 bool append_applied(const Catalog& catalog, const answer::Any& answer, std::string_view more_members, Buffer& out) {
     const bool is_saved = std::holds_alternative<answer::Saved>(answer);
     if (!is_saved && !std::holds_alternative<answer::Duplicate>(answer)) return false;
@@ -138,6 +144,8 @@ bool append_applied(const Catalog& catalog, const answer::Any& answer, std::stri
     const std::optional<Notice> notice = unseal<Notice>(reply);
     if (notice && notice->kind == Notice::Kind::refused) {
         out.append(fmt::format(R"({{"status":"refused","by_handler":true,"detail":{})", json_string(notice->text)));
+    } else if (notice && notice->kind == Notice::Kind::kept_refusal) {
+        out.append(fmt::format(R"({{"status":"refused","kept":true,"detail":{})", json_string(notice->text)));
     } else {
         out.append(is_saved ? std::string_view(R"({"status":"saved")") : R"({"status":"duplicate")");
         if (!notice) {
@@ -206,16 +214,29 @@ private:
     std::string more_members_;
 };
 
+// What a batch's headers ask for.
+struct BatchOptions {
+    explicit BatchOptions(const Exchange& exchange)
+        : handling(handling_for(exchange)),
+          waits_for_replies(!accepts_lines_with(exchange.headers, "replies", "immediate")),
+          has_final_outcomes(accepts_lines_with(exchange.headers, "outcomes", "final")) {}
+
+    schema::Handling handling;
+    bool waits_for_replies;
+    // For client libraries. The refusals of keys are kept, and a line that surely had no effect says so.
+    bool has_final_outcomes;
+};
+
 // Gathers the answers to a batch's lines, which come in any order, and replies once it has them all.
 class Batch final : public Caller {
 public:
-    Batch(const Catalog& catalog, Reply reply, std::size_t lines, bool waits_for_replies)
+    Batch(const Catalog& catalog, Reply reply, std::size_t lines, BatchOptions options)
         : catalog_(catalog),
           reply_(std::move(reply)),
           began_(steady_now()),
           spans_(lines),
           missing_(lines),
-          waits_for_replies_(waits_for_replies) {
+          options_(options) {
         make_batch();
     }
 
@@ -250,11 +271,14 @@ public:
         answer_with(line, fmt::format(R"({{"status":"gap","expected":{}}})", gap->expected));
     }
 
-    void on_failure(std::uint64_t line, Failure /*failure*/) override { answer_with(line, R"({"status":"unknown"})"); }
+    void on_failure(std::uint64_t line, Failure failure) override {
+        answer_unknown(line, failure == Failure::busy ? R"(,"taken":false)" : "");
+    }
+    void on_over_rate(std::size_t line) { answer_unknown(line, R"(,"taken":false,"over_rate":true)"); }
 
     [[nodiscard]] bool is_full() const override { return text_.size() > limits::batch_answer_bytes; }
     [[nodiscard]] bool has_left() const override { return reply_.has_lost_client(); }
-    [[nodiscard]] bool waits_for_reply(std::uint64_t /*line*/) const override { return waits_for_replies_; }
+    [[nodiscard]] bool waits_for_reply(std::uint64_t /*line*/) const override { return options_.waits_for_replies; }
 
     void refuse(std::size_t line, std::string_view detail, Status status = Status::bad_request) {
         const std::string_view denied = status == Status::forbidden ? R"("denied":true,)" : "";
@@ -285,6 +309,10 @@ private:
         return fmt::format("Tandem-Credit: {}\r\n", std::clamp<std::int64_t>(lines, fewest_lines, limits::batch_lines));
     }
 
+    void answer_unknown(std::size_t line, std::string_view members) {
+        answer_with(line, fmt::format(R"({{"status":"unknown"{}}})", options_.has_final_outcomes ? members : ""));
+    }
+
     void answer_with(std::size_t line, std::string_view json) {
         const std::size_t start = text_.size();
         text_.append(json);
@@ -305,7 +333,7 @@ private:
     std::vector<std::pair<std::size_t, std::size_t>> spans_;  // Where each line's answer is.
     std::map<std::uint64_t, std::string> more_members_;       // For the answers of some lines.
     std::size_t missing_;
-    bool waits_for_replies_;
+    BatchOptions options_;
     bool is_held_ = false;
 };
 
@@ -331,6 +359,7 @@ struct BatchLine {
     std::string type;
     std::string producer;
     std::string key;
+    bool keeps_refusals = false;
 
     // The input's views last until the next line is read.
     void read(std::string_view text, const Grant& token, Services& services, JsonInput& into) {
@@ -364,6 +393,7 @@ struct BatchLine {
             into.set_number(producer, "producer", *seq, "seq");
         } else if (producer.empty() && !seq && acknowledged.text.empty() && after.text.empty() && !is_blank) {
             name_by_key(key, into.input, into.notes);
+            into.notes.keeps_refusal = keeps_refusals;
         } else {
             throw Refusal("a line with a key has no producer, no numbers and no blank");
         }
@@ -391,12 +421,12 @@ public:
     Intake(Exchange& exchange, std::optional<std::vector<ModuleHash>> checked)
         : services_(exchange.services),
           token_(exchange.token),
-          handling_(handling_for(exchange)),
           checked_(std::move(checked)),
+          options_(exchange),
           body_(std::move(exchange.body)),
           lines_(lines_of(body_)),
-          batch_(std::make_shared<Batch>(services_.catalog, exchange.reply, lines_.size(),
-                                         !accepts_lines_with(exchange.headers, "replies", "immediate"))) {
+          batch_(std::make_shared<Batch>(services_.catalog, exchange.reply, lines_.size(), options_)) {
+        line_.keeps_refusals = options_.has_final_outcomes && services_.calls().speaks(since::kept_refusals);
         batch_->set_terms(token_.terms);
         batch_->reply_if_complete();
     }
@@ -417,24 +447,27 @@ private:
             while (place < lines_.size()) batch_->on_failure(place++, Failure::busy);
             return;
         }
+        Calls& calls = services_.calls();
+        JsonInput read{.handling = options_.handling};
         try {
-            JsonInput read{.handling = handling_};
             line_.read(lines_[place], token_, services_, read);
-            if (!services_.calls().send_input(read.input, batch_, place, read.notes)) {
-                batch_->on_failure(place, Failure::busy);
+            if (!calls.send_input(read.input, batch_, place, read.notes)) {
+                const bool is_over_rate = token_.terms.rate != 0 && calls.is_over_rate(token_.terms);
+                is_over_rate ? batch_->on_over_rate(place) : batch_->on_failure(place, Failure::busy);
             }
-            // It is invalid, and travels without its key. A deploy may make a repeat of it valid.
-            if (!line_.key.empty() && !read.input.has_key()) services_.calls().leave_line_open(*batch_, line_.to);
         } catch (const Refusal& refusal) {
             ++services_.figures->refusals;
             batch_->refuse(place, refusal.what(), refusal.status());
+            if (refusal.status() != Status::forbidden) return;  // It can never be valid.
         }
+        // A deploy or a wider token may make a repeat of it valid.
+        if (read.is_key_withheld) calls.leave_line_open(*batch_, line_.to);
     }
 
     Services& services_;
     Grant token_;
-    schema::Handling handling_;
     std::optional<std::vector<ModuleHash>> checked_;
+    BatchOptions options_;
     std::string body_;
     std::vector<std::string_view> lines_;
     std::shared_ptr<Batch> batch_;

@@ -1,7 +1,6 @@
 // Keeps the lines of a batch to one process in order. An input that is no such line passes every test.
 #pragma once
 
-#include "base/protocol_11.hpp"
 #include "protocol/input_notes.hpp"
 #include "runtime/state/shard_state.hpp"
 
@@ -9,10 +8,10 @@ namespace tandem::runtime {
 
 class BatchLine {
 public:
-    BatchLine(ShardState& shard, Endpoint gateway, const request::Input& input, const input_note::InBatch& note)
-        : batches_(shard.batches), note_(note) {
+    BatchLine(ShardState& shard, Endpoint gateway, const request::Input& input, const input_note::InBatch& note,
+              bool refusal_stops_others)
+        : batches_(shard.batches), note_(note), refusal_stops_others_(refusal_stops_others) {
         if (note.line == 0) return;
-        refusal_stops_others_ = input.has_key() && shard.protocol >= since::ordered_keys;
         key_ = wire::Fixed64{hash64(input.process, hash64(wire::encode(gateway), note.batch))};
         if (note.after != 0 || note.is_resent) progress_ = batches_.find(key_);
     }
@@ -39,10 +38,10 @@ private:
 
     RecentBatches& batches_;
     const input_note::InBatch& note_;
+    // A refusal leaves no trace. If its answer were lost, a repeat of the line could be applied after later ones.
+    bool refusal_stops_others_;
     wire::Fixed64 key_{};
     RecentBatches::Progress* progress_ = nullptr;
-    // A refused key leaves no gap. If the answer were lost, the client's repeat could be applied after later lines.
-    bool refusal_stops_others_ = false;
 };
 
 }  // namespace tandem::runtime

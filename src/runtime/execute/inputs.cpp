@@ -13,6 +13,7 @@
 #include "runtime/execute/batch_line.hpp"
 #include "runtime/execute/delivery.hpp"
 #include "runtime/execute/input_checks.hpp"
+#include "runtime/execute/kept_refusal.hpp"
 #include "runtime/execute/producer_deletion.hpp"
 #include "runtime/execute/producer_expiry.hpp"
 #include "runtime/execute/repeat_check.hpp"
@@ -26,6 +27,7 @@ namespace tandem::runtime {
 namespace {
 
 constexpr const char* unloadable = "the module refuses a value in the message: its SavedAs::load threw";
+constexpr const char* missed_its_turn = "when its turn came, the input was invalid or did not start its process";
 
 ModuleHash running_module(const ShardState& shard) {
     return shard.program == nullptr ? ModuleHash{} : shard.program->hash();
@@ -67,7 +69,8 @@ public:
           input_(input),
           notes_(notes),
           owner_(owner),
-          line_(shard_, client.gateway, input, notes.in_batch),
+          line_(shard_, client.gateway, input, notes.in_batch,
+                shard_.protocol >= (input.has_key() ? since::ordered_keys : since::ordered_refusals)),
           process_(shard_.processes.find(input.process, turn.addressee_place)),
           key_(notes.key == KeyId{} ? KeyId{input.producer} : notes.key),
           digest_(notes.digest != 0 ? notes.digest : digest_from(hash64(input.message))) {}
@@ -133,7 +136,7 @@ private:
         }
         if (!line_.has_missed_its_turn()) return std::nullopt;
         tidy_unless_started();
-        return answer::Refused{"when its turn came, the input was invalid or did not start its process"};
+        return answer::Refused{missed_its_turn};
     }
 
     // False if it must wait at its gateway.
@@ -147,7 +150,15 @@ private:
 
     void turn_away(const Objection& objection, bool was_tried) {
         transcriber_.note_turned_away(is_final(objection), was_tried);
+        if (const std::optional<ByteView> kept = keep_refusal(objection)) return answer(answer::Saved{*kept});
         std::visit([&](const auto& each) { answer(each); }, objection);
+    }
+
+    std::optional<ByteView> keep_refusal(const Objection& objection) {
+        const auto* const refused = std::get_if<answer::Refused>(&objection);
+        if (!notes_.keeps_refusal || (refused == nullptr && !std::holds_alternative<answer::NotFound>(objection)))
+            return std::nullopt;
+        return KeptRefusal(turn_, input_.process, notes_).keep(refused == nullptr ? cannot_start : refused->detail);
     }
 
     // A handler that is not deterministic can leave this copy with another objection than the primary's, or with none.
@@ -161,7 +172,8 @@ private:
         if (own && is_final(*own) == logged->is_final) return turn_away(*own, logged->was_tried);
         if (!own && logged->was_tried && !process_->is_parked()) return try_to_apply();
         if (!own) tidy_unless_started();
-        if (logged->is_final) line_.on_answer(answer::Refused{});
+        if (const answer::Refused refused{missed_its_turn}; logged->is_final)
+            keep_refusal(refused) ? line_.on_answer(answer::Saved{}) : line_.on_answer(refused);
         answer(answer::Busy{});
     }
 
@@ -246,7 +258,8 @@ private:
 
     [[nodiscard]] std::optional<Key> find_key() const {
         if (std::optional<Key> use = shard_.keys.find(input_.process, key_)) return use;
-        // As 0.4.0 kept it.
+        if (notes_.keeps_refusal) return std::nullopt;
+        // As 0.4.0 kept it, whose client libraries had no keys.
         return shard_.keys.find(input_.process, KeyId{input_.producer});
     }
 
@@ -255,14 +268,20 @@ private:
         return denial().empty() && !repeat_check().had_other_input().value_or(false);
     }
 
-    // These three answer the input if they return false. What they look at, no handler can change.
+    // These four answer the input if they return false. What they look at, no handler can change.
     [[gnu::noinline]] bool has_new_key() {
         const std::optional<Key> use = find_key();
-        if (!use) return true;
+        if (!use) return !notes_.keeps_refusal || has_no_kept_refusal();
         note_repeat();
         const bool is_other = repeat_check().differs([&](InputDigest digest) { return use->had_other_input(digest); });
         is_other ? answer(answer::Reused{}) : acknowledge_repeat(answer::Duplicate{use->reply});
         return false;
+    }
+
+    bool has_no_kept_refusal() {
+        const std::optional<ByteView> kept = KeptRefusal(turn_, input_.process, notes_).find();
+        if (kept) answer(answer::Duplicate{*kept});
+        return !kept;
     }
 
     bool has_next_number() {

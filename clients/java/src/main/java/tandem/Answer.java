@@ -36,6 +36,11 @@ record Answer(Status status, JsonNode line) {
         return line.has(member);
     }
 
+    /** Whether the line may have had an effect that this answer does not tell. */
+    boolean isUnanswered() {
+        return status == Status.UNKNOWN && !has("taken");
+    }
+
     String detail() {
         return line.path("detail").asText();
     }

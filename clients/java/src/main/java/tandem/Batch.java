@@ -11,7 +11,8 @@ import tandem.TandemException.Kind;
 /** One request with the inputs of many processes, and what came of it. */
 final class Batch {
     private static final double LONGEST_REPLY = 25; // A box waits 20 s for a reply that the handler has deferred.
-    private static final String NO_WAITING = "application/x-ndjson;replies=immediate";
+    private static final String ANSWERS = "application/x-ndjson;outcomes=final";
+    private static final String NO_WAITING = ANSWERS + ";replies=immediate";
     private static final TandemException STALLED =
             TandemException.unavailable("the process is overloaded, or its shard is stopped");
 
@@ -50,7 +51,7 @@ final class Batch {
         }
         Request request = Request.of("POST", "/v1/inputs", lines.bytes());
         Exchange exchange =
-                new Exchange(boxes, lines.wantsReply() ? request : request.accepting(NO_WAITING), failures, timing);
+                new Exchange(boxes, request.accepting(lines.wantsReply() ? ANSWERS : NO_WAITING), failures, timing);
         try {
             answers = exchange.whole(this::parse);
             isAnswered = true;
@@ -60,7 +61,7 @@ final class Batch {
                     .orElse(null);
         } catch (TandemException error) {
             trouble = error;
-            if (error.kind() != Kind.DENIED && exchange.hasLeft()) {
+            if (answers == null && error.kind() != Kind.DENIED && exchange.hasLeft()) {
                 answers = Collections.nCopies(lines.count(), Answer.ofFailedRequest(error));
             }
         }
@@ -74,7 +75,8 @@ final class Batch {
         if (parsed.size() != lines.count()) {
             throw new IOException("the answer does not have a line for each input");
         }
-        if (parsed.stream().allMatch(answer -> answer.status() == Answer.Status.UNKNOWN)) {
+        if (parsed.stream().allMatch(answer -> answer.status() == Answer.Status.UNKNOWN && !answer.has("over_rate"))) {
+            answers = parsed; // They count, though this box is left.
             throw STALLED;
         }
         return parsed;

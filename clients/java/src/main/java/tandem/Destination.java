@@ -59,6 +59,9 @@ final class Destination {
     }
 
     private boolean admit(OpenInput input) {
+        if (keyed.shutOutStrays()) {
+            return false;
+        }
         boolean hasKey = input.key != null;
         if (hasKey) {
             numbered.shutOutStrays();

@@ -103,7 +103,7 @@ final class Numbered extends Sequence {
         } else if (status == Status.APPLIED) {
             conclude(input, answer);
         } else if (status != Status.REUSED && status != Status.REFUSED || round.isBehindReuse) {
-            adrift = status == Status.UNKNOWN ? Math.max(adrift, input.seq) : adrift;
+            adrift = answer.isUnanswered() ? Math.max(adrift, input.seq) : adrift;
             round.stillOpen.add(input);
             return;
         } else if (status == Status.REUSED) {

@@ -17,7 +17,7 @@ final class OpenInput {
         void settled(OpenInput input, JsonNode reply, TandemException error);
     }
 
-    /** Hears of the blanks that take the numbers of inputs that were given up. */
+    /** Hears of what is sent to shut out the stray copies of inputs that were given up. */
     private static final Caller NOBODY = new Caller() {
         @Override
         public boolean wantsReply() {
@@ -39,6 +39,8 @@ final class OpenInput {
     long firstSent;
     /** While this is set, a blank is sent in the input's place. */
     TandemException refusal;
+    /** It has a key, and a copy of it may have reached a box. */
+    boolean wasSent;
     /** It has a key, and a copy of it went unanswered. */
     boolean isAdrift;
 
@@ -60,6 +62,18 @@ final class OpenInput {
         OpenInput blank = new OpenInput(null, new byte[0], null, NOBODY, 0);
         blank.refusal = TandemException.refused("");
         return blank;
+    }
+
+    /** What is sent in place of an input with a key that was given up. */
+    OpenInput forNobody() {
+        OpenInput stray = new OpenInput(type, body, key, NOBODY, 0);
+        stray.firstSent = firstSent;
+        stray.wasSent = true;
+        return stray;
+    }
+
+    boolean isForNobody() {
+        return caller == NOBODY;
     }
 
     void fail(TandemException error) {

@@ -41,6 +41,8 @@ final class Sender {
     private int workers;
     private int busyWorkers;
     private int asks;
+    /** The latest of any destination. */
+    private double progressAt = Double.NEGATIVE_INFINITY;
     /** Lowered when something on the way, such as a proxy, finds a batch too large. */
     private int mostBytes = BATCH_BYTES;
     private int mostLines = BATCH_LINES;
@@ -125,6 +127,9 @@ final class Sender {
             // A batch is answered with its slowest line, so those that have stalled travel apart, and in turn.
             isRetrysTurn = !retrying.isEmpty() && (ready.isEmpty() || !isRetrysTurn);
             Batch batch = new Batch(isRetrysTurn ? retrying : ready, mostLines, mostBytes);
+            if (!isRetrysTurn) { // These have only been waiting behind others, which is no stall while they get on.
+                batch.parts.forEach(part -> part.to().progressAt = Math.max(part.to().progressAt, progressAt));
+            }
             ++busyWorkers;
             asks += batch.lines.wantsReply() ? 1 : 0;
             if (!ready.isEmpty() || !retrying.isEmpty() || !resting.isEmpty()) {
@@ -173,9 +178,13 @@ final class Sender {
             Destination to = part.to();
             if (batch.answers != null && to.settle(batch.answers.subList(first, first + part.lines()))) {
                 to.failures = 0;
-                to.progressAt = now;
             } else {
                 ++to.failures;
+            }
+            // A token's rate holds an input back only until its turn comes, so that uses no patience.
+            if (to.failures == 0 || batch.answers != null && batch.answers.get(first).has("over_rate")) {
+                to.progressAt = now;
+                progressAt = now;
             }
             first += part.lines();
             if (to.isIdle()) {

@@ -1,6 +1,7 @@
 package tandem;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tandem.OnCluster.add;
 import static tandem.OnCluster.assertFails;
@@ -92,6 +93,23 @@ class OddAnswersTest {
             assertEquals(1, client.sendMany(List.of(add("a/b", 1))));
         }
         assertEquals(List.of("Bearer first", "Bearer second"), bearers);
+    }
+
+    @Test
+    void closesAfterAFutureCouldNotBegin() throws IOException {
+        try (TandemClient client = servedBy(body -> Reply.ok(SAVED)).build()) {
+            assertThrows(NullPointerException.class, () -> client.sendAsync(null));
+        }
+    }
+
+    @Test
+    void spendsNoPatienceOnItsTokensRate() throws IOException {
+        Reply held = Reply.ok("{\"status\":\"unknown\",\"taken\":false,\"over_rate\":true}\n");
+        Iterator<Reply> replies = List.of(held, held, held, held, Reply.ok(SAVED)).iterator();
+        try (TandemClient client = servedBy(body -> replies.next()).heartbeat(Duration.ofMinutes(1))
+                .silence(Duration.ofMinutes(1)).patience(Duration.ofNanos(1)).build()) {
+            assertEquals(1, client.sendMany(List.of(add("a/b", 1))));
+        }
     }
 
     @Test
