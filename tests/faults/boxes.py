@@ -4,6 +4,7 @@ import re
 import signal
 import struct
 import subprocess
+import time
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Iterator, NamedTuple
@@ -60,6 +61,7 @@ class Box:
                              "FALSE_DISK": str(self._disk_delay), "ASAN_OPTIONS": "verify_asan_link_order=0"}
         self._host: subprocess.Popen[bytes] | None = None
         self._excused: subprocess.Popen[bytes] | None = None  # A host that has been given a reason to end.
+        self.started_at = 0.0
 
     def start(self, may_end: bool = False) -> None:
         assert self._host is None
@@ -70,6 +72,7 @@ class Box:
         if may_end:
             self._excused = host
         self._host = host
+        self.started_at = time.monotonic()
 
     def is_started(self) -> bool:
         return self._host is not None

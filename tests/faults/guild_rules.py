@@ -11,7 +11,6 @@ PERIOD_US = 1_000_000
 ASK_TIMEOUT_US = 150_000
 LONGEST_PAUSE_US = 5_000_000
 # In a consumer's id, as in src/client/rest/stream_id.hpp: the record's place and its consumer, and then the branch.
-ID_DIGITS = 75
 RECORD_IN_ID = slice(0, 43)
 BRANCH_IN_ID = slice(43, 51)
 
@@ -28,14 +27,13 @@ def difference(due: list[object], came: list[object]) -> str | None:
 
 
 def name_one_record(history: History, one: str, other: str, at: float) -> bool:
-    """An id also names the branch that gave it out, and a new one begins only with an outage or with protocol 11."""
+    """An id also names the branch that gave it out, and a new one begins only once most boxes have died."""
     if one == other:
         return True
     if one[RECORD_IN_ID] != other[RECORD_IN_ID]:
         return False
-    if len(one) != len(other):
-        return ID_DIGITS in (len(one), len(other))
-    return one[BRANCH_IN_ID] != other[BRANCH_IN_ID] and any(excuse.began < at for excuse in history.excuses)
+    return (len(one) == len(other) and one[BRANCH_IN_ID] != other[BRANCH_IN_ID]
+            and any(excuse.most_died and excuse.began < at for excuse in history.excuses))
 
 
 def consumers_miss_nothing(history: History) -> Breaches:

@@ -98,7 +98,7 @@ class GuildRulesTest(unittest.TestCase):
         self.assertIn("consumers_miss_nothing", judge(History(self.events(readings))))
 
     def test_an_acknowledgement_that_is_forgotten_or_takes_too_much(self) -> None:
-        self.others["blackout"] = Excuse(4, 5)
+        self.others["blackout"] = Excuse(4, 5, most_died=True)
         for first in (id_at(0), id_at(2), id_at(0, branch=2), id_at(2, branch=2)):
             self.others["reopened"] = Reopened(6, id_at(0), first)
             self.breaks("consumers_miss_nothing")
@@ -108,10 +108,12 @@ class GuildRulesTest(unittest.TestCase):
         last, place = readings[1][-1]._replace(at=6), len(readings[1]) - 1
         readings[1][-1] = last._replace(id=id_at(place, branch=2))
         self.breaks("consumers_miss_nothing", readings=readings)
-        self.others["blackout"] = Excuse(4, 5)
+        self.others["slow disk"] = Excuse(2, 3)
+        self.breaks("consumers_miss_nothing", readings=readings)
+        self.others["blackout"] = Excuse(4, 5, most_died=True)
         self.others["reopened"] = Reopened(6, id_at(0), id_at(1, branch=2))
         self.breaks(readings=readings)
-        for wrong in (id_at(place, checksum=1), id_at(place + 1, branch=2)):
+        for wrong in (id_at(place, checksum=1), id_at(place + 1, branch=2), id_at(place, branch=2)[:52]):
             readings[1][-1] = last._replace(id=wrong)
             self.breaks("consumers_miss_nothing", readings=readings)
 

@@ -180,6 +180,7 @@ class Excuse(NamedTuple):
     """A time with more than two boxes affected, in which no limit on pauses is promised."""
     began: float
     at: float
+    most_died: bool = False  # The boxes that returned may then have begun a new branch of history.
 
 
 class Hidden(NamedTuple):

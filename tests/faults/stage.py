@@ -77,7 +77,8 @@ class Stage:
         began = time.monotonic()
         yield
         self.settle()
-        self.load.recorder.add(Excuse(began, time.monotonic()))
+        died = sum(box.started_at > began or not box.is_started() for box in self.boxes)
+        self.load.recorder.add(Excuse(began, time.monotonic(), most_died=died > min(2, len(self.boxes) // 2)))
 
     def others(self, *boxes: Box) -> list[int]:
         return [box.index for box in self.boxes if box not in boxes]
