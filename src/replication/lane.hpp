@@ -116,6 +116,7 @@ private:
     void dispatch(Endpoint from, const peer::Packed& packed);
     void dispatch(Endpoint from, const peer::PackedAppend& packed);
     void dispatch(Endpoint from, const peer::Handed& handed);
+    void dispatch(Endpoint from, const peer::Relayed& relayed);
     template <class Frame>
     bool holds_for_map(Endpoint from, const Frame& frame);
     template <class Frame>

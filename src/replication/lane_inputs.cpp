@@ -64,6 +64,14 @@ void Lane::dispatch(Endpoint from, const peer::Handed& handed) {
     }
 }
 
+void Lane::dispatch(Endpoint from, const peer::Relayed& relayed) {
+    if (!lane_.relays.take(relayed)) return;
+    if (wire::Reader(relayed.frame).varint() != wire::tag_of<peer::Any, peer::AskAgeSeen>)
+        return dispatch(relayed.from, relayed.frame);
+    // The direct link may be cut, so the answer goes back the way that the question came.
+    lane_.relays.send_through(from.box, relayed.from, peer::AgeSeen{lane_.store.witnessed(relayed.from.box)});
+}
+
 // A member acts only on maps that its own disk has, or a blackout could forget a line-up that has committed.
 template <class Frame>
 bool Lane::holds_for_map(Endpoint from, const Frame& frame) {
@@ -113,9 +121,7 @@ void Lane::dispatch(Endpoint from, ByteView frames) {
             to_primary(frame.from, from, frame);
         } else if constexpr (is_one_of<Frame, Answer, Answers, Busy, Committed, Credit, RateLevel>) {
             wire::put_frame<to_gateway::Any>(lane_.ports.gateway_outbox(), frame);
-        } else if constexpr (std::is_same_v<Frame, Relayed>) {
-            if (lane_.relays.take(frame)) dispatch(frame.from, frame.frame);
-        } else if constexpr (is_one_of<Frame, Packed, PackedAppend, Handed>) {
+        } else if constexpr (is_one_of<Frame, Packed, PackedAppend, Handed, Relayed>) {
             dispatch(from, frame);
         } else if constexpr (std::is_same_v<Frame, Heartbeat>) {
             if (const auto answer = lane_.peers.on(from, frame, lane_.now)) lane_.send(from, *answer);

@@ -19,6 +19,7 @@ Backup* Membership::follow(BoxId from, Term term) {
         return nullptr;
     }
     voter_.follow(term);
+    cut_off_claims_ = 0;
     if (claim_ && !voter_.misses_primary()) end_claim();
     if (backup_ && backup_->term() == term) return &*backup_;
     end_claim();
@@ -203,6 +204,7 @@ void Membership::on_synced(WriteNumber through) {
 void Membership::sweep() {
     if (backup_) backup_->sweep();
     if (primary) primary->sweep();
+    if (primary) announce_until_mapped();
     if (duties_) duties_->sweep();
     checkpoints().sweep();
     clean_copy_.sweep();

@@ -100,10 +100,12 @@ private:
     void replace_copy(const ShardSnapshot& snapshot);
     void ask_to_try_loading();
     void tend_primary();
+    void announce_until_mapped();
     void start_claim();
     void advance_claim();
     void end_claim();
     void give_up_claim(bool for_its_log);
+    void give_way_if_cut_off();
     void resign(std::optional<BoxId> successor);
     void step_down();
 
@@ -119,10 +121,13 @@ private:
     std::optional<Download> download_;
     std::optional<Instant> missing_since_;
     unsigned failed_claims_ = 0;
+    unsigned cut_off_claims_ = 0;  // Given up for want of a link, since the shard last had a primary.
     Instant claim_again_at_;
     bool takes_over_ = false;   // The claim, or the term that it won, replaces a primary that did not resign.
     bool was_refused_ = false;  // As primary.
     std::optional<NewEpoch> new_epoch_;
+    Term announced_{};
+    Instant announce_again_at_;
     Instant wake_at_;                            // If the map names it then.
     std::vector<BoxId> executed_while_resting_;  // Empty unless this is a spare, or one that wakes unhurried.
     std::size_t sources_tried_ = 0;

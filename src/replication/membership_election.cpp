@@ -12,7 +12,10 @@ using namespace std::chrono_literals;
 
 constexpr unsigned most_claim_doublings = 9;
 constexpr Duration longest_claim_wait = 240ms;
+constexpr Duration cut_off_patience = 1s;  // It doubles, since each claim uses up one of its epoch's rounds.
+constexpr unsigned most_cut_off_doublings = 6;
 constexpr Duration hand_home_gap = 20ms;
+constexpr Duration announcement_gap = 1s;
 
 work::Succession succession_in(const Log& log, bool takes_over) {
     if (log.last() == LogIndex{}) return work::Succession::first;
@@ -68,7 +71,7 @@ void Membership::on(BoxId from, const peer::Claim& claim, std::optional<Term> re
     const bool is_further =
         TANDEM_PLANTED("furthest-log-by-index") ? log.last() > claim.last.index : log.last_position() > claim.last;
     const bool is_better = !claim.has_state || (is_further && !can_send_the_rest);
-    if (claim.term != voter_.promised() && could_lead() && is_better) {
+    if (claim.term != voter_.promised() && could_lead() && is_better && cut_off_claims_ == 0) {
         TANDEM_RARE("a claimant is refused for its log");
         voter_.take_first_turn();
         lane_.has_election = true;
@@ -129,6 +132,7 @@ bool Membership::tend_role() {
         if (is_turn && replica.reach() && !awaits_witnesses()) start_claim();
     }
     if (claim_) advance_claim();
+    if (claim_ && !primary) give_way_if_cut_off();
     return !primary || claim_ || new_epoch_;
 }
 
@@ -161,7 +165,7 @@ Duration Membership::wait_before_claiming() const {
     const bool awaits_home = plan().led == Term{} && replica.log().last() == LogIndex{} && self != plan().home;
     // The successor's claim takes a round trip to come. A quicker one from here would win, at every hand-over.
     const bool awaits_successor = successor && !lane_.peers.misses(*successor, lane_.now);
-    return turns * lane_.tuning.claim_stagger +
+    return turns * lane_.tuning.claim_stagger + 2 * cut_off_claims_ * lane_.tuning.idle_probe_after +
            (is_behind || awaits_successor ? lane_.tuning.idle_probe_after : Duration{}) +
            (awaits_home ? lane_.tuning.settle : Duration{});
 }
@@ -220,12 +224,23 @@ void Membership::advance_claim() {
     if (is_new) primary = std::make_unique<Primary>(lane_, replica);
     primary->begin_term(term, claim_->votes(), claim_->is_renewal());
     duties_.emplace(lane_, replica, primary->replicator());
-    if (is_new || was_refused_) lane_.announce({replica.shard(), term, is_new});
+    if (is_new || was_refused_) {
+        lane_.announce({replica.shard(), announced_ = term, is_new});
+        announce_again_at_ = lane_.now + announcement_gap;
+    }
     claim_.reset();
     missing_since_.reset();
     new_epoch_.reset();
-    failed_claims_ = 0;
+    failed_claims_ = cut_off_claims_ = 0;
     was_refused_ = false;
+}
+
+// A box that was cut off may have missed the announcement, and the map cannot tell it while etcd is away.
+void Membership::announce_until_mapped() {
+    if (plan().led >= announced_ || lane_.now < announce_again_at_) return;
+    TANDEM_RARE("a primary announces itself again");
+    announce_again_at_ = lane_.now + announcement_gap;
+    lane_.announce(peer::Leads{replica.shard(), primary->term()});
 }
 
 void Membership::end_claim() {
@@ -239,6 +254,15 @@ void Membership::give_up_claim(bool for_its_log) {
     failed_claims_ = std::min(failed_claims_ + 1, most_claim_doublings);
     const Duration wait = std::min(lane_.tuning.claim_stagger * (1U << failed_claims_) / 2, longest_claim_wait);
     claim_again_at_ = lane_.now + (for_its_log ? 4 * wait : Duration(lane_.ports.random_seed() % wait.count()));
+    end_claim();
+}
+
+// Those who have promised this claim make none of their own, though they may reach the box that it lacks.
+void Membership::give_way_if_cut_off() {
+    if (!claim_->is_cut_off_for(cut_off_patience * (1U << cut_off_claims_))) return;
+    TANDEM_RARE("a claimant that lacks a link gives way");
+    cut_off_claims_ = std::min(cut_off_claims_ + 1, most_cut_off_doublings);
+    missing_since_ = lane_.now;
     end_claim();
 }
 

@@ -191,6 +191,22 @@ TEST(Seats, AFounderThatCannotRunEtcdLeavesTheFoundingToTheNext) {
     EXPECT_THAT(world.voters(), ElementsAre(2, 3, 4));
 }
 
+TEST(Seats, ABlackoutEndsThoughTheFounderIsCutOffFromOneBoxOrTwo) {
+    for (const std::set<BoxId>& bridging : {std::set<BoxId>{1, 2, 4}, {2, 3, 4}, {4}}) {
+        SeatWorld world(5);
+        world.run_for(3s);
+        for (const BoxId box : box_ids(5)) world.kill(box);
+        world.cut_off = bridging.size() > 1 ? std::set<BoxId>{0} : std::set<BoxId>{0, 1};
+        world.bridging = bridging;
+        for (const BoxId box : box_ids(5)) world.start(box);
+        world.run_for(12s);
+        const Founding founding = world.latest_founding();
+        EXPECT_GE(world.voters().size(), 3U);
+        world.run_for(20s);
+        EXPECT_EQ(world.latest_founding(), founding) << "the first box goes on calling others, who must do nothing";
+    }
+}
+
 TEST(Seats, AFoundingGoesOnWithoutAFirstBoxThatDiedLongBefore) {
     SeatWorld world(7);
     world.run_for(3s);

@@ -13,6 +13,7 @@ constexpr Duration poll_gap = 100ms;
 constexpr Duration fence_gap = 10ms;
 constexpr Duration longest_round = 2s;  // Older answers are too stale to stop seats by.
 constexpr Duration wait_for_stragglers = 1s;
+constexpr std::size_t rounds_for_a_stand_in = 2;
 
 }  // namespace
 
@@ -23,9 +24,15 @@ void Founder::on_vote(BoxId from, const frame::Vote& vote, bool is_in_other_fold
 }
 
 std::optional<Founding> Founder::tick(const Survey& survey, Instant now) {
-    if (now >= round_end_) begin_round(now);
+    if (is_fencing() && survey.latest >= ballot_) give_up();  // Another box has founded meanwhile.
+    if (now >= round_end_) {
+        note_unfinished_round(survey);
+        begin_round(now);
+    }
     excuse_absent(survey, now);
     if (missing(survey).empty()) {
+        unfinished_rounds_ = 0;
+        stand_in_.reset();
         std::erase_if(votes_,
                       [&](const auto& vote) { return std::ranges::count(survey.electorate.boxes(), vote.first) == 0; });
         if (!is_fencing()) {
@@ -55,7 +62,16 @@ void Founder::give_up() {
     votes_.clear();
     fenced_.clear();
     excused_.clear();
+    unfinished_rounds_ = 0;
+    stand_in_.reset();
     round_end_ = {};
+}
+
+void Founder::note_unfinished_round(const Survey& survey) {
+    std::vector<BoxId> others = survey.electorate.boxes();
+    std::erase_if(others, [&](BoxId box) { return box == self_ || !votes_.contains(box); });
+    stand_in_.reset();
+    if (!others.empty()) stand_in_ = others[unfinished_rounds_++ / rounds_for_a_stand_in % others.size()];
 }
 
 void Founder::begin_round(Instant now) {

@@ -35,12 +35,15 @@ public:
     [[nodiscard]] bool is_fencing() const { return ballot_ != 0; }
     // No box in the last founding had the folder in which it last ran, so all may have gone back together.
     [[nodiscard]] bool has_founded_on_copies() const { return has_founded_on_copies_; }
+    // While some box does not answer, those that do take turns to try as well, since only a link to it may be cut.
+    [[nodiscard]] std::optional<BoxId> stand_in() const { return stand_in_; }
     [[nodiscard]] Instant due() const { return next_poll_; }
 
 private:
     using Votes = std::map<BoxId, Standing>;
 
     void begin_round(Instant now);
+    void note_unfinished_round(const Survey& survey);
     void excuse_absent(const Survey& survey, Instant now);
     [[nodiscard]] std::vector<BoxId> missing(const Survey& survey) const;
     [[nodiscard]] Founding choose_ballot(const Survey& survey) const;
@@ -56,6 +59,8 @@ private:
     std::set<BoxId> excused_;                   // From this ballot.
     std::map<BoxId, bool> is_in_other_folder_;  // By its latest vote.
     bool has_founded_on_copies_ = false;
+    std::size_t unfinished_rounds_ = 0;  // In a row.
+    std::optional<BoxId> stand_in_;
     Instant round_end_;
     Instant next_poll_;
 };

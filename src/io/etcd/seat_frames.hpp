@@ -114,7 +114,8 @@ struct Gone {
     std::vector<BoxId> boxes;
 };
 
-// From a founder that cannot run etcd to the next in line, which founds in its place for as long as this is repeated.
+// From a founder that cannot run etcd, or cannot reach some box, to another box. That founds in its place for as long
+// as this is repeated.
 struct Deputize {
     Gone gone;
 };

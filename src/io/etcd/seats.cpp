@@ -292,18 +292,19 @@ Instant Seats::act_as_founder(Instant now) {
     if (!is_called || now < unfit_until_ || site_etcd_is_away(now)) {
         founder_.give_up();
         const bool awaits_first_reading = config_.site_etcd && now < listening_until_;
-        return is_called && !awaits_first_reading ? deputize(line, now) : Instant::max();
+        if (!is_called || awaits_first_reading || line.back() == config_.self) return Instant::max();
+        return deputize(*std::next(std::ranges::find(line, config_.self)), now);
     }
     if (const auto ballot = founder_.tick(survey, now); ballot && *ballot == latest_founding()) found(*ballot, now);
+    // A deputy calls no further one, or every box would soon be polling every other for one that is really absent.
+    if (const auto stand_in = founder_.stand_in(); stand_in && line.front() == config_.self) deputize(*stand_in, now);
     return std::max(founder_.due(), now + 1ms);
 }
 
-Instant Seats::deputize(const std::vector<BoxId>& line, Instant now) {
-    const auto next = std::ranges::find(line, config_.self) + 1;
-    if (next == line.end()) return Instant::max();
+Instant Seats::deputize(BoxId deputy, Instant now) {
     if (now >= next_deputizing_) {
         next_deputizing_ = now + hello_gap;
-        shell_.send(*next, frame::Deputize{{{gone_.begin(), gone_.end()}}});
+        shell_.send(deputy, frame::Deputize{{{gone_.begin(), gone_.end()}}});
     }
     return next_deputizing_;
 }

@@ -83,7 +83,7 @@ private:
     Instant seek_trust(Instant now);
     [[nodiscard]] std::vector<BoxId> few_boxes(std::size_t turn) const;
     Instant act_as_founder(Instant now);
-    Instant deputize(const std::vector<BoxId>& line, Instant now);
+    Instant deputize(BoxId deputy, Instant now);
     void found(Founding founding, Instant now);
 
     [[nodiscard]] Founding latest_founding() const;

@@ -48,6 +48,11 @@ void Relays::send_encoded(Endpoint to) {
     pass_on({lane_.self, to, run_, ++last_number_, 0, encoded_.view()});
 }
 
+void Relays::send_encoded_through(BoxId relay, Endpoint to) {
+    if (last_number_ == 0 && !are_in_use()) run_ = static_cast<std::uint32_t>(lane_.ports.random_seed());
+    lane_.send(relay, peer::Relayed{lane_.self, to, run_, ++last_number_, most_relays - 1, encoded_.view()});
+}
+
 bool Relays::take(const peer::Relayed& relayed) {
     const auto is_known = [&](Endpoint lane) {
         return lane.box < lane_.map->boxes.size() && lane.lane < lane_.map->lanes;

@@ -29,6 +29,13 @@ public:
         wire::put_frame<peer::Any>(encoded_, frame);
         send_encoded(to);
     }
+    // Around a link that may be cut, in a cluster of any size.
+    template <class Frame>
+    void send_through(BoxId relay, Endpoint to, const Frame& frame) {
+        encoded_.clear();
+        wire::put_frame<peer::Any>(encoded_, frame);
+        send_encoded_through(relay, to);
+    }
     // True if it is for this lane, and new. One for another lane is passed on.
     bool take(const peer::Relayed& relayed);
 
@@ -48,6 +55,7 @@ private:
     };
 
     void send_encoded(Endpoint to);
+    void send_encoded_through(BoxId relay, Endpoint to);
     void pass_on(const peer::Relayed& relayed);
     Buffer& outbox_towards(const peer::Relayed& relayed);
     [[nodiscard]] Endpoint next_hop(const peer::Relayed& relayed) const;

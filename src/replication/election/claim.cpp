@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <set>
-
 #include "base/planted.hpp"
 #include "base/rare.hpp"
 #include "cluster/lost_shard_alert.hpp"
@@ -22,15 +20,31 @@ bool lacks_known_commit(Position end, const ShardPlan& plan, Replica& replica) {
 Claim::Claim(LaneContext& lane, Replica& replica, Term term, const Vote& own, std::optional<Term> renews)
     : lane_(lane), replica_(replica), term_(term), renews_(renews), votes_{own} {}
 
-template <class Frame>
-void Claim::send_to_all(const Frame& frame) {
+// But for this box.
+std::set<BoxId> Claim::voters() const {
     std::set<BoxId> boxes;
     for (const LineUp& line_up : lane_.plan_of(replica_.shard()).line_ups) {
-        for (const Member& member : line_up.members) boxes.insert(member.box);
+        for (const Member& member : line_up.members) {
+            if (member.box != lane_.self.box && !lane_.map->has_removed(member.box)) boxes.insert(member.box);
+        }
     }
-    for (const BoxId box : boxes) {
-        if (box != lane_.self.box && lane_.map->boxes[box].state != BoxState::removed) lane_.send(box, frame);
-    }
+    return boxes;
+}
+
+template <class Frame>
+void Claim::send_to_all(const Frame& frame) {
+    for (const BoxId box : voters()) lane_.send(box, frame);
+}
+
+// A box that is only slow to read its disk does not count, since no other claim would do better.
+bool Claim::is_cut_off_for(Duration length) const {
+    if (state_ != State::open || recovery_ || votes_.size() == 1 || lane_.now - began_ < length) return false;
+    return std::ranges::any_of(voters(), [&](BoxId box) {
+        if (std::ranges::count(votes_, box, &Vote::box) > 0) return false;
+        const Box& listed = lane_.map->boxes[box];
+        if (!listed.serves()) return listed.fault == BoxFault::unreachable;
+        return lane_.peers.is_partner({box, lane_.self.lane}) && lane_.peers.misses(box, lane_.now);
+    });
 }
 
 void Claim::withdraw() {

@@ -5,6 +5,8 @@
 // far that term has come, so a renewal wins only with the primary's own log (journal/renewing-a-term.md).
 #pragma once
 
+#include <set>
+
 #include "replication/election/quorum.hpp"
 #include "replication/repair/recovery.hpp"
 
@@ -27,6 +29,9 @@ public:
     [[nodiscard]] State state() const { return state_; }
     [[nodiscard]] std::span<const Vote> votes() const { return votes_; }
 
+    // For so long others have answered, and it has lacked the answer of a box that runs but is out of its reach.
+    [[nodiscard]] bool is_cut_off_for(Duration length) const;
+
     void on(BoxId from, const peer::Promise& promise);
     void on(BoxId from, const peer::Chunk& chunk);
     // Repeats the claim when that is due, and decides it when it can.
@@ -35,6 +40,7 @@ public:
     void withdraw();
 
 private:
+    [[nodiscard]] std::set<BoxId> voters() const;
     template <class Frame>
     void send_to_all(const Frame& frame);
     [[nodiscard]] bool wins_with_own_log() const;

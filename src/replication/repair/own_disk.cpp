@@ -29,10 +29,20 @@ void OwnDisk::follow(const std::set<BoxId>& witnesses) {
 void OwnDisk::ask_if_due() {
     if (awaited_.empty() || lane_.now < ask_at_) return;
     ask_at_ = lane_.now + lane_.tuning.idle_heartbeat;
-    const bool asks_all = std::exchange(holds_up_a_vote_, false) || lane_.now < patient_until_;
+    const bool holds_up_a_vote = std::exchange(holds_up_a_vote_, false);
+    const bool is_early = lane_.now < patient_until_;
     for (const BoxId box : awaited_) {
-        if (asks_all || lane_.map->boxes[box].serves()) lane_.send(box, peer::AskAgeSeen{});
+        if (holds_up_a_vote || is_early || lane_.map->boxes[box].serves()) lane_.send(box, peer::AskAgeSeen{});
     }
+    if (holds_up_a_vote && !is_early) ask_through_another_witness();
+}
+
+// After a blackout every claim needs this box's vote, so one cut link would otherwise stop all its shards.
+void OwnDisk::ask_through_another_witness() {
+    if (tell_from_.empty()) return;
+    const BoxId relay =
+        std::next(tell_from_.begin(), static_cast<std::ptrdiff_t>(detours_++ % tell_from_.size()))->first;
+    for (const BoxId box : awaited_) lane_.relays.send_through(relay, {box, lane_.self.lane}, peer::AskAgeSeen{});
 }
 
 bool OwnDisk::has_lost_what_was_seen(BoxId by, const peer::AgeSeen& seen) const {

@@ -31,6 +31,7 @@ public:
     [[nodiscard]] bool may_vote_in(const LineUp& line_up);
 
 private:
+    void ask_through_another_witness();
     // Returns the age from which the disk has that record.
     std::uint64_t record_witnesses();
 
@@ -41,6 +42,7 @@ private:
     bool records_witnesses_ = false;
     bool is_known_to_a_witness_ = false;
     bool holds_up_a_vote_ = false;  // Since it last asked.
+    std::size_t detours_ = 0;
     std::optional<Instant> patient_until_;
     Instant ask_at_;
 };

@@ -148,18 +148,22 @@ void MapStore::seat_running_boxes() {
 
 void MapStore::found_afresh() {
     std::vector<Host*> founders;
-    std::optional<BoxId> first;
+    std::vector<BoxId> needed;
     for (const BoxId box : box_ids(map_->boxes.size())) {
         const Box& listed = map_->boxes[box];
-        if (listed.state == BoxState::removed || (recover_ && std::ranges::count(recover_->gone, listed.name) > 0))
-            continue;
-        first = first.value_or(box);
-        if (box >= hosts_.size() || hosts_[box] == nullptr || !reaches(*first, {box, hosts_[box], {}})) {
-            found_at_ = world_.now() + 400ms;
-            return;
-        }
-        founders.push_back(hosts_[box]);
+        if (listed.state != BoxState::removed && !(recover_ && std::ranges::count(recover_->gone, listed.name) > 0))
+            needed.push_back(box);
     }
+    const auto reaches_all = [&](BoxId founder) {
+        return std::ranges::all_of(needed, [&](BoxId box) {
+            return box < hosts_.size() && hosts_[box] != nullptr && reaches(founder, {box, hosts_[box], {}});
+        });
+    };
+    if (std::ranges::none_of(needed, reaches_all)) {
+        found_at_ = world_.now() + 400ms;
+        return;
+    }
+    for (const BoxId box : needed) founders.push_back(hosts_[box]);
     if (world_.now() < found_at_ || down_) return;
     const auto version_at = [](Host* host) { return host->agent().newest() ? host->agent().newest()->version : 0; };
     const MapPtr newest = std::ranges::max(founders, {}, version_at)->agent().newest();
