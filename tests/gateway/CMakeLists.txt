@@ -1,4 +1,4 @@
-tandem_test(gateway tandem_control tandem_gateway tandem_openid_provider tandem_test_cluster UNITS Accept.*:Balancers.*:Catalog.*:KeyHolders.*:LoginChanges.*:Prefer.*:Revoking.*:RightsTable.*:SealedHeaders.*:Waits.*)
+tandem_test(gateway tandem_control tandem_gateway tandem_openid_provider tandem_test_cluster UNITS Accept.*:Balancers.*:Catalog.*:KeyHolders.*:LoginChanges.*:Prefer.*:Revoking.*:RightsTable.*:Scopes.*:SealedHeaders.*:Waits.*)
 
 foreach(version 1 2 3 4 5)
     tandem_add_module(tally${version} tally.cpp)

@@ -256,7 +256,7 @@ protected:
     SignedRights() {
         std::vector<std::string> words{"login", "set", "--issuer", provider.issuer(), "--audience", "tandem"};
         for (const auto& [letter, role] : groups) words.insert(words.end(), {"--role", role});
-        words.insert(words.end(), {"--role", "boss=admin"});
+        words.insert(words.end(), {"--role", "boss=admin", "--name-claim", "preferred_username"});
         EXPECT_EQ(cluster.tandem(words).status, 0);
         // Each has the victim's name, which must gain them nothing.
         for (const auto& [letter, role] : groups) tokens[letter] = provider.token_of(fmt::format("victim+{}", letter));

@@ -2,6 +2,7 @@
 #include <future>
 #include <tandem/client.hpp>
 
+#include "gateway/sign_on/provider.hpp"
 #include "gateway/sign_on/provider_watch.hpp"
 #include "sign_on_fixture.hpp"
 #include "speaker.hpp"
@@ -21,12 +22,30 @@ TEST_F(SignOn, TheHistoryAndHandlersNameThePerson) {
     EXPECT_TRUE(
         support::eventually([&] { return get("/v1/history").body.find(R"("user:admin")") != std::string::npos; }));
     EXPECT_THAT(insist({"POST", "/v1/tokens", R"({"name":"user:ann","role":"send"})"}), IsProblem(409, "people"));
+}
 
-    const auto name_in = [&](const boost::json::object& claims) {
-        return caller(provider.mint("s1+all", {{"claims", claims}})).json().at("name");
+TEST_F(SignOn, NamesNobodyByWhatTheyCouldHaveMadeUp) {
+    const auto caller_with = [&](const boost::json::object& claims) {
+        return caller(provider.mint("s1+all", {{"claims", claims}}));
     };
-    EXPECT_EQ(name_in({{"preferred_username", nullptr}, {"email", "zoë@example.com"}}), "user:zoë@example.com");
-    EXPECT_EQ(name_in({{"preferred_username", nullptr}, {"email", "a@b"}, {"email_verified", false}}), "user:s1+all");
+    name_claim = "email";
+    ASSERT_EQ(set_login().status, 0);
+    name_claim.clear();
+    ASSERT_EQ(set_login().status, 0);
+    EXPECT_EQ(caller_with({{"email", "zoë@example.com"}}).json().at("name"), "user:zoë@example.com");
+    EXPECT_THAT(caller_with({{"email", "a@b"}, {"email_verified", false}}), IsProblem(401, "not verified"));
+
+    ASSERT_EQ(cluster.tandem({"login", "remove"}).status, 0);
+    ASSERT_EQ(set_login().status, 0);
+    EXPECT_EQ(caller_with({{"preferred_username", "chief"}}).json().at("name"), "user:s1+all");
+}
+
+TEST(Scopes, OneThatTheProviderAddsLaterIsNotAskedFor) {
+    Provider found{.scope = "openid email groups"};
+    gateway::keep_within_scope(found, {});
+    EXPECT_EQ(found.scope, "openid email groups");
+    gateway::keep_within_scope(found, {.scope = "openid profile email"});
+    EXPECT_EQ(found.scope, "openid email");
 }
 
 TEST_F(SignOn, APersonOwnsTheirProducersWhateverTheirTokenOrName) {
@@ -120,15 +139,18 @@ TEST_F(SignOn, APersonHasEachOfTheirRolesAndNoMixture) {
 }
 
 TEST_F(SignOn, StreamsConnectionsAndSessionsEndWithTheirToken) {
-    const std::string token = provider.mint("ann+ops", {{"seconds", short_life}});
-    const std::string session = session_of(token);
-    Socket by_token = stream("a/output?keepalive=3600000", "Authorization: Bearer " + token + "\r\n");
-    Socket by_session = stream("a/output?keepalive=3600000", "Authorization: Bearer " + session + "\r\n");
-    Speaker speaker(connect(), token);
-    std::ignore = speaker.next<to_client::Welcome>();
+    auto [token, session, by_token, by_session, speaker] = before_expiry("ann+ops", [&](const std::string& brief) {
+        const std::string its_session = session_of(brief);
+        const auto stream_of = [&](const std::string& bearer) {
+            return stream("a/output?keepalive=3600000", "Authorization: Bearer " + bearer + "\r\n");
+        };
+        auto welcomed = std::make_unique<Speaker>(connect(), brief);
+        std::ignore = welcomed->next<to_client::Welcome>();
+        return std::tuple(brief, its_session, stream_of(brief), stream_of(its_session), std::move(welcomed));
+    });
     EXPECT_THAT(by_token.to_the_end(), HasSubstr("expired"));
     EXPECT_THAT(by_session.to_the_end(), HasSubstr("expired"));
-    EXPECT_THAT(speaker.next<to_client::Goodbye>().detail, HasSubstr("expired"));
+    EXPECT_THAT(speaker->next<to_client::Goodbye>().detail, HasSubstr("expired"));
     EXPECT_THAT(caller(token), IsProblem(401, "expired"));
     EXPECT_THAT(caller(session), IsProblem(401, "expired"));
 }
@@ -139,6 +161,7 @@ TEST_F(SignOn, AClientGoesOnWithARenewedTokenAndAppliesEachInputOnce) {
     bool is_renewed = false;
     int failures = 0;
     Client client({.endpoints = cluster.cluster_file().endpoints, .token_source = [&] {
+                       is_renewed |= caller(first).status == 401;  // The machine has stalled.
                        if (is_renewed && ++failures == 1) throw std::runtime_error("the provider is slow");
                        return is_renewed ? second : first;
                    }});
@@ -198,11 +221,12 @@ TEST_F(SignOn, UnknownKeysDoNotFloodTheProvider) {
 TEST_F(SignOn, AnOutageStopsNoTokenAndNoConsoleEvenAcrossARestart) {
     provider.steer("/rotate");
     const std::string unseen = provider.token_of("bob+ops");
-    const std::string brief = provider.mint("ann+all", {{"seconds", short_life}});
-    const std::string session = session_of(brief);
+    ASSERT_EQ(caller(provider.token_of("ann+all")).status, 200);  // The first box now has the new key.
     gateway = 1;
     ASSERT_TRUE(
         support::eventually([&] { return get("/v1/login").body == cluster.call(0, {.target = "/v1/login"}).body; }));
+    const auto [brief, session] =
+        before_expiry("ann+all", [&](const std::string& token) { return std::pair(token, session_of(token)); });
     provider.steer("/leave");
     await_expiry(brief);
     EXPECT_EQ(caller(session).status, 200);

@@ -70,10 +70,11 @@ TEST(Dashboard, WatchesARealClusterInChromium) {
 TEST(Dashboard, SignsOnThroughARealProvider) {
     const TestCluster cluster({.module = TALLY_MODULE, .boxes = 3});
     const OpenIdProvider provider(cluster.cluster_file().endpoints);
-    ASSERT_EQ(
-        cluster.tandem({"login", "set", "--issuer", provider.issuer(), "--audience", "tandem", "--role", "ops=send"})
-            .status,
-        0);
+    ASSERT_EQ(cluster
+                  .tandem({"login", "set", "--issuer", provider.issuer(), "--audience", "tandem", "--role", "ops=send",
+                           "--name-claim", "preferred_username"})
+                  .status,
+              0);
     run_script_on(cluster, "sign_on", {{"steering", provider.steering_url()}});
 }
 

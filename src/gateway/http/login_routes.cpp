@@ -84,7 +84,11 @@ json::object sign_in_json(const Login& login, const Provider& provider) {
 
 void set_login(Exchange& exchange) {
     Services& services = exchange.services;
-    const Login login = login_in(exchange.body);
+    Login login = login_in(exchange.body);
+    // People can often edit their other names. A setting that is only replaced goes on naming them as it did.
+    if (const Login* const before = services.map().login(); login.terms.name_claim.empty())
+        login.terms.name_claim =
+            before != nullptr && before->terms.issuer == login.terms.issuer ? before->terms.name_claim : "sub";
     if (services.map().protocol < since::sign_on)
         throw Refusal("single sign-on needs 0.7.0 on every box, and then `tandem upgrade`", Status::conflict);
     exchange.reply.require_version(services.version_for(change::SetLogin{}));
@@ -101,6 +105,9 @@ void set_login(Exchange& exchange) {
         } else if (found.keys.empty()) {
             return reply.problem(Status::bad_request, "that provider has no RSA or EC key for signatures");
         }
+        if (const Login* const before = services.map().login();
+            before != nullptr && before->terms.issuer == login.terms.issuer && before->client_id == login.client_id)
+            keep_within_scope(change.login.provider, before->provider);
         make(change, [](const Map& /*map*/) { return json::object{{"status", "set"}}; }, {});
     };
     services.people.watch().try_login(login, services.back_here<Provider>(set));

@@ -164,4 +164,14 @@ Provider discover_provider(const std::string& issuer, const std::string& ca, con
             .scope = scope_among(document["scopes_supported"].if_array())};
 }
 
+void keep_within_scope(Provider& found, const Provider& before) {
+    if (before.scope.empty()) return;
+    std::vector<std::string_view> kept;
+    for (std::string_view rest = found.scope; !rest.empty();) {
+        const std::string_view scope = take_until(rest, ' ');
+        if (before.scope.find(scope) != std::string::npos) kept.push_back(scope);
+    }
+    found.scope = fmt::format("{}", fmt::join(kept, " "));
+}
+
 }  // namespace tandem::gateway

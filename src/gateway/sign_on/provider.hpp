@@ -29,5 +29,8 @@ ProviderAnswer ask_provider(const std::string& url, const std::string& ca, const
                             const std::stop_token& stop = {});
 // Its addresses, and those of its keys that can check a token.
 Provider discover_provider(const std::string& issuer, const std::string& ca, const std::stop_token& stop);
+// Drops the scopes that it did not offer before. What a provider offers may be only for its other clients, and a
+// sign-in that asks for such a scope fails.
+void keep_within_scope(Provider& found, const Provider& before);
 
 }  // namespace tandem::gateway

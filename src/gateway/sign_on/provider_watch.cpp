@@ -5,6 +5,7 @@
 #include <boost/asio/post.hpp>
 
 #include "base/hash.hpp"
+#include "gateway/sign_on/provider.hpp"
 
 namespace tandem::gateway {
 namespace {
@@ -96,6 +97,7 @@ ProviderPtr ProviderWatch::known_provider(const MapPtr& map) const {
 Provider ProviderWatch::discover(const Login& login, const Provider& before, WallTime began) const try {
     Provider found = surroundings_.discover(login, stop_.get_token());
     found.noted_in = before.noted_in;
+    keep_within_scope(found, before);
     return found;
 } catch (const std::runtime_error& error) {
     if (before.away_since) return before;

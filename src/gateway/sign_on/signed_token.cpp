@@ -98,12 +98,13 @@ bool claim_has(const json::object& claims, std::string_view name, std::string_vi
 }
 
 std::string name_among(const json::object& claims, const TokenTerms& terms) {
+    const bool is_email_verified = !claims.contains("email_verified") || claims.at("email_verified") == true;
     std::string claim = terms.name_claim;
     if (claim.empty()) {
-        const bool has_email = !text_member(claims, "email").empty() &&
-                               (!claims.contains("email_verified") || claims.at("email_verified") == true);
+        const bool has_email = !text_member(claims, "email").empty() && is_email_verified;
         claim = !text_member(claims, "preferred_username").empty() ? "preferred_username" : has_email ? "email" : "sub";
     }
+    if (claim == "email" && !is_email_verified) refuse_token("the token's email names its person, and is not verified");
     const std::string name = text_member(claims, claim);
     const std::size_t longest = limits::key_bytes - person_mark.size();
     const auto is_control = [](unsigned char letter) { return std::iscntrl(letter) != 0; };

@@ -27,7 +27,7 @@ void add_login_set(CommandLine& line, CLI::App& login) {
     set.add_option("--scope", setting.scope, "What they ask for, such as \"openid profile\"");
     set.add_option("--groups-claim", setting.groups_claim, "The claim with a person's groups; by default groups");
     set.add_option("--name-claim", setting.name_claim,
-                   "The claim that names a person; by default preferred_username, or else email, or else sub");
+                   "The claim that names a person; by default sub. Choose one that people cannot edit");
 }
 
 }  // namespace
