@@ -24,13 +24,31 @@ struct AnswersOfServices : testing::Test, Outside {
     void SetUp() override {
         Map map = *rig.dispatcher.map();
         map.protocol = newest_protocol;
-        map.later.since_9.services = {{.name = "market"}};
+        map.later.since_9.services = {{.name = "market", .at_once = 1}};
         rig.dispatcher.service_callers().start({rig.primary, map.lane_of(0)}, *this);
         rig.dispatcher.set_map(std::make_shared<const Map>(std::move(map)));
         const std::string call(wire::encode(ServiceCall{.to = "market/pay"}));
         const std::string record(wire::encode(KeptRecord{{}, "payer/1", 1, call}));
         rig.answer(rig.sent().at(0).id, answer::CallsTaken{.calls = record, .module = boxes_module});
         ASSERT_TRUE(end_attempt);
+    }
+
+    // As a shard does that has one more call, and takes so long over each request. True if an attempt begins.
+    bool offer_calls(Duration delay, int requests) {
+        end_attempt = nullptr;
+        for (int turn = 0; turn < requests && !end_attempt; ++turn) {
+            rig.dispatcher.service_callers().on_calls_wait({"market", 0});
+            const std::vector<SentRequest> sent = rig.sent();
+            rig.pass(delay);
+            const std::string call(wire::encode(ServiceCall{.key = {.low = wire::Fixed64{2}}, .to = "market/pay"}));
+            const std::string record(wire::encode(KeptRecord{{}, "payer/2", 1, call}));
+            for (const SentRequest& each : sent) {
+                if (!each.is<request::TakeCalls>()) continue;
+                const ByteView calls = each.as<request::TakeCalls>().most == 0 ? ByteView() : record;
+                rig.answer(each.id, answer::CallsTaken{.calls = calls, .module = boxes_module});
+            }
+        }
+        return static_cast<bool>(end_attempt);
     }
 
     void reply() { end_attempt({CallOutcome::Kind::replied, "receipt"}); }
@@ -56,6 +74,17 @@ TEST_F(AnswersOfServices, AreOfferedToASilentShardForThreeMinutes) {
     EXPECT_FALSE(answers_sent_in(10s).empty());
     rig.pass(10s);
     EXPECT_TRUE(answers_sent_in(20s).empty());
+}
+
+TEST_F(AnswersOfServices, ThatPutOneCallOffForAMinuteHoldUpNoOther) {
+    end_attempt({CallOutcome::Kind::failed, "the service answered 429", 60s});
+    EXPECT_TRUE(offer_calls(200ms, 20));
+}
+
+TEST_F(AnswersOfServices, AreSoughtForAShardThatIsAlwaysSlowButNotAfterOnePause) {
+    reply();
+    EXPECT_FALSE(offer_calls(1500ms, 1));
+    EXPECT_TRUE(offer_calls(1500ms, 5));
 }
 
 TEST_F(AnswersOfServices, WaitForTheShardsModuleAtABoxThatNoLongerCalls) {

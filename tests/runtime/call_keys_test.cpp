@@ -1,6 +1,7 @@
 // Services remember keys, so a call's key must outlast upgrades, deploys and restores.
 #include <fmt/format.h>
 
+#include "base/protocol_12.hpp"
 #include "module/module.hpp"
 #include "module/schema/call_names.hpp"
 #include "runtime/versions.hpp"
@@ -162,7 +163,9 @@ TEST_F(CallKeys, AreThoseThatTheFirstReleaseWithServicesGave) {
         EXPECT_EQ(first_key_of(by_enum::Payment{by_enum::Month::may}, protocol), "96779657e5c3ed56fe841459fad37463");
         EXPECT_EQ(first_key_of(by_struct::Payment{{2027}}, protocol), "77ca2c43dcb97438c452ff9aca3c4847");
         EXPECT_EQ(first_key_of(by_optional::Payment{}, protocol), "4ed85e3378eccc7d3b525128bf106839");
-        EXPECT_EQ(first_key_of(by_signed::Payment{}, protocol), "dd8a2d3531f33a3cefcbee3c9b9fb33f");
+        if (protocol < since::refused_zero_names) {
+            EXPECT_EQ(first_key_of(by_signed::Payment{}, protocol), "dd8a2d3531f33a3cefcbee3c9b9fb33f");
+        }
         EXPECT_EQ(first_key_of(by_text::Payment{}, protocol), "54230d73b007e45bbb7321786617401e");
         EXPECT_EQ(key_of(by_text::Payment{}), "4748b8d685929030873bf24b07a161f8");
     }
@@ -173,8 +176,23 @@ TEST_F(CallKeys, AnOptionalThatHoldsABlankIsNoNameAndShiftsNoOtherKey) {
     const std::string blank = first_key_of(by_optional::Payment{""}, newest_protocol);
     EXPECT_NE(key_of(by_optional::Payment{""}), blank);
     EXPECT_EQ(key_of(by_optional::Payment{}), unnamed);
-    const std::string zero = first_key_of(by_optional_number::Payment{0}, newest_protocol);
+    const std::string zero = first_key_of(by_optional_number::Payment{0}, since::refused_zero_names - 1);
     EXPECT_NE(key_of(by_optional_number::Payment{0}), zero);
+}
+
+TEST_F(CallKeys, TheNumberZeroIsTakenNeitherForANameNorForNone) {
+    const auto expect_refusal = [&]<class Request>(const Request& request) {
+        begin_with<Request>();
+        rig.ask(request::Input{p, producer_id("client"), 0, encode_message(request)});
+        EXPECT_THAT(take_calls(origin), testing::IsEmpty());
+        EXPECT_THAT(rig.summary(p).parked.value_or(Parking{}).reason, testing::HasSubstr("idempotency key is 0"));
+    };
+    expect_refusal(by_unsigned::Payment{0});
+    expect_refusal(by_floating::Payment{0});
+    expect_refusal(by_optional_number::Payment{0});
+    expect_refusal(by_either::Payment{std::int64_t{0}});
+    expect_refusal(by_enum::Payment{});
+    EXPECT_NE(first_key_of(by_optional_number::Payment{}, newest_protocol), "");
 }
 
 TEST_F(CallKeys, ANameKeepsItsKeyWhenADeployChangesItsType) {

@@ -40,22 +40,26 @@ TEST(Services, AnAnswerThatComesAfterAnErasureReachesNoNewLifeAndNoFile) {
     std::atomic<bool> is_asked = false;
     std::latch erased(1);
     const HttpService service([&](const ServiceRequest& /*request*/) {
-        is_asked = true;
+        if (is_asked.exchange(true)) return ServiceResponse{200, "{}"};
         erased.wait();
         return ServiceResponse{400, secret};
     });
-    TestCluster cluster({.module = PAYERS, .boxes = 3});
-    set_market(cluster, service.url());
+    TestCluster cluster({.module = PAYERS, .boxes = 3, .shards = 1});
+    cluster.client().ask({"PUT", "/v1/services/market", fmt::format(R"({{"url":"{}","at_once":1}})", service.url())});
     cluster.send("payer/a", "Pay", "{}");
     EXPECT_TRUE(eventually([&] { return is_asked.load(); }));
     EXPECT_EQ(cluster.tandem({"erase", "payer/a"}).status, 0);
     cluster.send("payer/a", "CallOff", "{}");
     erased.count_down();
-    // The answer leaves no trace to wait for.
-    for (const Instant end = steady_now() + 3s; steady_now() < end; std::this_thread::sleep_for(50ms)) {
+    // The answer leaves no trace to wait for. But with one call at a time, the next begins only once it has come.
+    cluster.send("payer/b", "Pay", "{}");
+    const Instant end = steady_now() + 3s;
+    ASSERT_TRUE(eventually([&] {
+        const bool has_come = cluster.state("payer/b").at("paid") == 1;
         for (const BoxId box : cluster.boxes())
-            ASSERT_THAT(storage::files_that_hold(cluster.data(box), secret), testing::IsEmpty());
-    }
+            EXPECT_THAT(storage::files_that_hold(cluster.data(box), secret), testing::IsEmpty());
+        return has_come && steady_now() >= end;
+    }));
     EXPECT_TRUE(cluster.state("payer/a").at("refusals").as_array().empty());
 }
 
@@ -274,11 +278,23 @@ TEST(Services, TellTheAskerOfEachAnswerThatIsNoReply) {
     EXPECT_EQ(outcome_of("declined"), R"(["Payment to market/declined: the service answered 402: no funds"])");
     EXPECT_THAT(outcome_of("latin"), HasSubstr("402: d%E9j%E0"));  // TypeScript takes only well-formed text.
     EXPECT_THAT(outcome_of("long"), HasSubstr(".%C3"));
-    EXPECT_THAT(outcome_of("moved"), HasSubstr("answered 307"));
+    EXPECT_THAT(outcome_of("moved"), AllOf(HasSubstr("answered 307"), HasSubstr("may have taken effect")));
     EXPECT_THAT(outcome_of("garbled"), HasSubstr("succeeded, but its answer cannot be read"));
     EXPECT_THAT(outcome_of("huge"), HasSubstr("over the limit"));
     EXPECT_EQ(outcome_of("blank"), "0");
     EXPECT_EQ(outcome_of("a b?c#/%é"), "9");
+}
+
+TEST(Services, ThatAnswerAnOverlapWith409AreAskedUntilTheyHaveTheFirstAnswer) {
+    std::atomic<int> attempts = 0;
+    const HttpService service([&](const ServiceRequest& /*request*/) {
+        const int attempt = ++attempts;
+        return attempt > 3 ? ServiceResponse{200, R"({"cents":9})"} : ServiceResponse{attempt == 1 ? 504 : 409, ""};
+    });
+    TestCluster cluster({.module = PAYERS, .boxes = 3});
+    set_market(cluster, service.url());
+    cluster.send("payer/a", "Pay", "{}");
+    EXPECT_TRUE(eventually([&] { return cluster.state("payer/a").at("cents") == 9; })) << cluster.state("payer/a");
 }
 
 TEST(Services, AreUnderstoodWhateverTheFieldsHoldThatTheReplyLacks) {

@@ -18,7 +18,7 @@ struct ServiceAsks : testing::Test {
     ServiceAsks() {
         cluster.serve<Payment>("market", [this](const tandem::ServiceAttempt& attempt, const Payment& payment) {
             keys.push_back(attempt.key);
-            if (attempt.path == "/closed") throw tandem::ServiceRefusal("no such account");
+            if (attempt.path == "/closed" && is_up) throw tandem::ServiceRefusal("no such account");
             return is_up ? std::optional(Receipt{payment.cents}) : std::nullopt;
         });
     }
@@ -38,6 +38,18 @@ TEST_F(ServiceAsks, AreAnsweredAtOnceAndMadeOnce) {
     EXPECT_EQ(payer().cents, 7);
     cluster.run_for(10s);
     EXPECT_EQ(keys.size(), 1U);
+}
+
+TEST_F(ServiceAsks, ThatAreRefusedAfterAnUnansweredAttemptMayHaveTakenEffect) {
+    cluster.submit("payer/a", Pay{.to = "market/closed"});
+    cluster.run_for(2s);
+    is_up = false;
+    cluster.submit("payer/a", Pay{.to = "market/closed"});
+    cluster.run_for(2s);
+    is_up = true;
+    cluster.run_for(10s);
+    EXPECT_THAT(payer().refusals, ElementsAre(testing::EndsWith("no such account"),
+                                              testing::EndsWith("(the call may have taken effect)")));
 }
 
 // So no call that a restore loses or reorders can change another's key.

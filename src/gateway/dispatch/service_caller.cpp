@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/protocol_11.hpp"
+#include "cluster/map/branching.hpp"
 #include "protocol/call_failures.hpp"
 
 namespace tandem {
@@ -11,6 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration call_is_fresh_for = 1s;
+constexpr Duration longest_usual_wait = 10s;
 constexpr Duration calls_kept_ready_for = 100ms;  // Several commits, so that a quick service never waits for one.
 constexpr Duration room_reserved_for = 250ms;     // A shard that is stopped must not keep the others' calls out.
 constexpr Duration ask_for_others_after = 200ms;
@@ -20,7 +22,14 @@ constexpr Duration busy_tick_interval = 50ms;
 constexpr Duration answer_offered_for = 180s;  // By then its shard could not tell it from a repeat.
 constexpr Duration failure_told_for = 3s;      // After its rest. The shard has come round to the call by then.
 constexpr std::size_t most_failures_told = 256;
+constexpr std::size_t most_put_off = 4096;   // Each request to a shard lists its own.
 constexpr std::size_t most_namesakes = 256;  // The shard hands the others out again, as if they had failed.
+
+// Any call may then have been made in the part of the past that was undone.
+bool has_gone_back(const Map& map) {
+    return map.later.since_9.restore != RestoreStage::none || accepted_losses_in(map) != 0 ||
+           map.since_10().start_on_copies != 0;
+}
 
 }  // namespace
 
@@ -37,7 +46,7 @@ public:
           call_(wire::Reader(encoded_).get<ServiceCall>()),
           since_(taken.since),
           module_(taken.module),
-          start_by_(owner_->sources_[shard].asked_at + call_is_fresh_for) {}
+          start_by_(owner_->sources_[shard].start_by()) {}
 
     [[nodiscard]] const ServiceCall& call() const { return call_; }
     [[nodiscard]] ShardId shard() const { return shard_; }
@@ -48,6 +57,9 @@ public:
     }
 
     void answer(CallOutcome outcome) {
+        if (outcome.kind == CallOutcome::Kind::refused && !outcome.text.starts_with(start_of_unreadable_answer) &&
+            !outcome.text.ends_with(end_of_doubtful_refusal) && may_follow_an_attempt())
+            outcome.text += end_of_doubtful_refusal;
         outcome_ = std::make_shared<const CallOutcome>(std::move(outcome));
         send_answer();
         // One with another body makes its own attempt, so that the service can refuse it.
@@ -81,6 +93,13 @@ public:
     void on_failure(std::uint64_t /*tag*/, Failure /*failure*/) override { offer_again(); }
 
 private:
+    // A refusal speaks only of its own attempt.
+    [[nodiscard]] bool may_follow_an_attempt() const {
+        const auto has_failed = [](const std::shared_ptr<Job>& job) { return job->call_.failures != 0; };
+        return call_.failures != 0 || std::ranges::any_of(namesakes_, has_failed) ||
+               has_gone_back(*owner_->calls_.map());
+    }
+
     // If the ask has timed out, the call is not made again, so this is the only copy of its answer.
     void offer_again() { owner_->calls_.now() < start_by_ + answer_offered_for ? send_answer() : end(); }
 
@@ -118,11 +137,17 @@ private:
     std::vector<std::shared_ptr<Job>> namesakes_;
 };
 
+// Beside slow handlers every commit can take over a second, and no call would ever be fresh.
+Instant ServiceCaller::Source::start_by() const {
+    return asked_at + call_is_fresh_for + 3 * std::min(std::ranges::min(last_waits), longest_usual_wait);
+}
+
 void ServiceCaller::set_place(const ServicePlace* place) {
     if (place == nullptr ? !place_ : place_ && *place_ == *place) return;
     place_ = place == nullptr ? nullptr : std::make_shared<const ServicePlace>(*place);
     failures_in_a_row_ = 0;
     for (Rest& rest : resting_) rest.until = {};
+    for (Rest& rest : put_off_) rest.until = {};
     for (Source& source : sources_) source.ask_again_at = {};  // Each shard must hear of the quota.
 }
 
@@ -130,6 +155,7 @@ void ServiceCaller::stop() {
     is_stopped_ = true;
     ready_.clear();
     resting_.clear();
+    put_off_.clear();
 }
 
 void ServiceCaller::look_at(ShardId shard) {
@@ -142,12 +168,23 @@ void ServiceCaller::list(ShardId shard) {
     if (!std::exchange(sources_[shard].is_listed, true)) having_calls_.push_back(shard);
 }
 
-void ServiceCaller::tick() {
-    const Instant now = calls_.now();
-    std::erase_if(resting_, [&](const Rest& rest) {
+void ServiceCaller::end_rests(Instant now) {
+    const auto end_if_over = [&](const Rest& rest) {
         if (rest.until <= now) rest.job->end();
         return rest.until <= now;
+    };
+    std::erase_if(put_off_, end_if_over);
+    std::erase_if(resting_, [&](const Rest& rest) {
+        if (end_if_over(rest)) return true;
+        if (now < rest.keeps_place_until || put_off_.size() == most_put_off) return false;
+        put_off_.push_back(rest);
+        return true;
     });
+}
+
+void ServiceCaller::tick() {
+    const Instant now = calls_.now();
+    end_rests(now);
     sources_.resize(calls_.shard_count());
     for (Source& source : sources_) {
         if (now - source.asked_at > room_reserved_for) reserved_ -= std::exchange(source.reserved, 0);
@@ -249,7 +286,7 @@ void ServiceCaller::finish(const std::shared_ptr<Job>& job, CallOutcome outcome)
         if (rest == Duration{} || is_stopped_) {
             job->end();
         } else {
-            resting_.push_back({calls_.now() + rest, job});
+            resting_.push_back({calls_.now() + rest, calls_.now() + rest_while_all_fail, job});
         }
     } else {
         failures_in_a_row_ = 0;
@@ -269,6 +306,7 @@ void ServiceCaller::on_answer(std::uint64_t tag, const answer::Any& answer) {
     reserved_ -= std::exchange(source.reserved, 0);
     for (wire::Reader in(taken->calls); !in.done();)
         admit(source, std::make_shared<Job>(shared_from_this(), shard, in.get<KeptRecord>(), *taken));
+    source.last_waits = {source.last_waits.back(), calls_.now() - source.asked_at};
     if (taken->has_more || source.ask_again_at == Instant::min()) list(shard);
     source.has_others = taken->has_others;
     source.ask_again_at = calls_.now() + (taken->has_others ? ask_for_others_after : ask_idle_shard_after);

@@ -2,9 +2,10 @@
 // that dies with its box, is handed out again by its shard as long as the ask is open. Does no I/O.
 //
 // It starts an attempt only within a second of asking the shard for that call, and a shard's answer passes the gate.
-// So a box that is cut off, or wakes from a pause, calls nobody.
+// So a box that is cut off, or wakes from a pause, calls nobody. Only a shard that is slow time after time gets longer.
 #pragma once
 
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
@@ -48,19 +49,25 @@ private:
         // By key, the job whose turn it is. Asks that have one name have one key.
         boost::unordered_flat_map<wire::Fixed64, std::weak_ptr<Job>> under_way;
         Instant asked_at;
+        std::array<Duration, 2> last_waits{};  // For its answers.
         Instant ask_again_at;
         std::uint32_t reserved = 0;  // Room for the calls that its answer may bring.
         bool is_asked = false;
         bool is_listed = false;  // In `having_calls_`.
         bool has_others = false;
+
+        // For the calls that its answer brings.
+        [[nodiscard]] Instant start_by() const;
     };
 
     // A failed attempt keeps its place among those at once for a while, which spares a service that is in trouble.
     struct Rest {
         Instant until;
+        Instant keeps_place_until;
         std::shared_ptr<Job> job;
     };
 
+    void end_rests(Instant now);
     void list(ShardId shard);
     std::string tell_failures(Source& source);
     void note_failure(const Job& job, Duration rest);
@@ -80,6 +87,7 @@ private:
     std::deque<ShardId> having_calls_;
     std::deque<std::shared_ptr<Job>> ready_;
     std::vector<Rest> resting_;
+    std::vector<Rest> put_off_;  // These rest on without a place, since the service may be sound for other calls.
     std::deque<Instant> lately_ended_;  // A measure of how many calls to have ready.
     std::size_t attempts_ = 0;
     std::size_t reserved_ = 0;

@@ -35,15 +35,26 @@ std::string url_of(const ServicePlace& place, std::string_view to) {
     return place.url + boost::urls::encode(path, path_letters);
 }
 
-CallOutcome outcome_of(PostResult result) {
+// The IETF's draft on Idempotency-Key has a service answer 409 while it works on an earlier attempt. It may also be a
+// refusal, so it is believed once the pauses between attempts have added up to two minutes.
+bool may_be_overlap(long status, std::uint32_t earlier_attempts) {
+    constexpr long conflict = 409;
+    constexpr std::uint32_t most_attempts = 20;
+    return status == conflict && earlier_attempts != 0 && earlier_attempts < most_attempts;
+}
+
+CallOutcome outcome_of(PostResult result, std::uint32_t earlier_attempts) {
     using enum CallOutcome::Kind;
     const long status = result.status;
     if (status == 0) return {failed, std::move(result.text)};
     // The body is left out, since every reader of the list sees this, and a service may quote a header.
-    if (asks_for_repeat(status)) return {failed, fmt::format("the service answered {}", status), result.retry_after};
+    if (asks_for_repeat(status) || may_be_overlap(status, earlier_attempts))
+        return {failed, fmt::format("the service answered {}", status), result.retry_after};
     if (status / 100 != 2) {
         const std::string quoted = schema::with_stray_bytes_escaped(result.text.substr(0, quoted_answer_bytes));
-        return {refused, fmt::format("the service answered {}: {}", status, quoted)};
+        // A service may act, and then point to the result with 303 or 302.
+        const std::string_view doubt = status / 100 == 3 ? end_of_doubtful_refusal : "";
+        return {refused, fmt::format("the service answered {}: {}{}", status, quoted, doubt)};
     }
     if (result.is_too_large) return {refused, "the service succeeded, but its answer is over the limit of 1 MiB"};
     return {replied, std::move(result.text)};
@@ -65,7 +76,9 @@ std::vector<std::string> HttpOutside::declared_services() {
 void HttpOutside::attempt(const std::shared_ptr<const ServicePlace>& place, const ServiceCall& call, Instant start_by,
                           std::function<void(CallOutcome)> done) {
     const std::uint64_t id = ++last_id_;
-    awaited_.emplace(id, std::move(done));
+    awaited_.emplace(id, [done = std::move(done), earlier = call.failures](PostResult result) {
+        done(outcome_of(std::move(result), earlier));
+    });
     const schema::Schema* const schema = services_.catalog.schema_of(call.request);
     Buffer body;
     const schema::Problem problem =
@@ -90,9 +103,9 @@ Poster& HttpOutside::poster_for(const ServicePlace& place) {
 
 void HttpOutside::on_result(PostResult result) {
     const auto awaited = awaited_.find(result.id);
-    const std::function<void(CallOutcome)> done = std::move(awaited->second);
+    const std::function<void(PostResult)> done = std::move(awaited->second);
     awaited_.erase(awaited);
-    done(outcome_of(std::move(result)));
+    done(std::move(result));
 }
 
 std::string HttpOutside::type_of(const ServiceCall& call) {

@@ -29,7 +29,7 @@ private:
 
     Services& services_;
     std::uint64_t last_id_ = 0;
-    boost::unordered_flat_map<std::uint64_t, std::function<void(CallOutcome)>> awaited_;
+    boost::unordered_flat_map<std::uint64_t, std::function<void(PostResult)>> awaited_;
     // By service, so that none can delay another, and by whether it has its own authorities, which a handle keeps.
     std::map<std::pair<std::string, bool>, Poster> posters_;
 };

@@ -6,6 +6,7 @@
 
 #include "module/schema/comparison.hpp"
 #include "module/schema/evolution.hpp"
+#include "module/schema/field.hpp"
 #include "module/schema/walk.hpp"
 
 namespace tandem::schema {
@@ -51,7 +52,33 @@ bool is_mere_wrapping(const Schema& schema, const description::Part& alternative
     return schema.type(alternative.type).kind != Kind::structure;
 }
 
+bool holds_number(const Schema& schema, TypeId id, Input& in) {
+    const Type& type = schema.type(id);
+    if (type.kind == Kind::optional) return in.flag() && holds_number(schema, type.parts[0].type, in);
+    if (type.kind == Kind::variant) return holds_number(schema, read_alternative(in, type).type, in);
+    return is_number(type);
+}
+
 }  // namespace
+
+bool is_named_by_zero(const Schema& schema, ByteView request) {
+    bool has_zero = false;
+    for (const std::string_view field : fields_that_name_calls) {
+        const std::optional<FieldValue> name = field_of_message(schema, request, field);
+        if (!name) continue;
+        if (!holds_nothing(schema, *name)) return false;
+        Input in(name->bytes);
+        has_zero |= holds_number(schema, name->type, in);
+    }
+    return has_zero;
+}
+
+bool is_harmless_to_repeat(const Schema& schema, const Service& service) {
+    return std::ranges::any_of(schema.remarks(), [&](const description::Part& remark) {
+        return remark.name == description::remark::harmless_to_repeat && remark.type == service.request.type &&
+               remark.initial == service.name;
+    });
+}
 
 std::optional<std::string> name_as(NameType to, NameType from, ByteView name) try {
     const Conversion exactly{.removed = Conversion::Removed::refused_unless_default, .narrows = true};
@@ -114,11 +141,7 @@ std::vector<const Service*> forerunners_of(const Service& later, const Schema& f
 
 Problem check_new_requests_are_named(const Schema* from, const Schema& to) {
     for (const Service& service : to.services()) {
-        const auto calls_it_harmless = [&](const description::Part& remark) {
-            return remark.name == description::remark::harmless_to_repeat && remark.type == service.request.type &&
-                   remark.initial == service.name;
-        };
-        if (type_of_call_name(to, service.request) || std::ranges::any_of(to.remarks(), calls_it_harmless)) continue;
+        if (type_of_call_name(to, service.request) || is_harmless_to_repeat(to, service)) continue;
         const Service* const earlier =
             from == nullptr ? nullptr : from->find_service(service.name, service.request.name);
         if (earlier != nullptr && !type_of_call_name(*from, earlier->request)) continue;

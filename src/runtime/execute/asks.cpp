@@ -62,7 +62,8 @@ abi::Refusal Call::ask(ByteView to, ByteView message, Duration timeout, ByteView
 }
 
 abi::Refusal Call::call_service(ByteView to, ByteView message, Duration timeout, ByteView purpose, std::uint64_t& id) {
-    if (schema::Problem problem = check_call(process_.instance.type(), to, message)) return refuse(std::move(*problem));
+    if (schema::Problem problem = check_call(shard_.protocol, process_.instance.type(), to, message))
+        return refuse(std::move(*problem));
     if (const abi::Refusal refusal = admit(Effect::sent, message)) return refusal;
     digest(to);
     if (const abi::Refusal refusal = schedule(timeout, purpose, timer_of_call(shard_, purpose), id)) return refusal;

@@ -185,6 +185,6 @@ export class AskError extends Error {
      * that succeeded but whose answer does not fit.
      */
     readonly kind: "timeout" | "refused" | "unexpected" | "aborted";
-    /** False if the ask was never sent, or a service refused it. A sleep and a receive have no effect either. */
+    /** False if the ask was never sent, or its only attempt was refused. Sleeps and receives have no effect. */
     readonly mayHaveTakenEffect: boolean;
 }

@@ -1,0 +1,15 @@
+# A process was told that a call had no effect, and a call named 0 paid twice
+
+- **Found by** a model that built prepaid metering from the manual.
+- **How it showed.** A service took 24 s, and answered Tandem's second attempt with 409, as the IETF's draft says. The handler got `mayHaveTakenEffect: false`, and the customer was disconnected. In another run, refund number 0 was asked twice and paid twice.
+- **Causes.** A refusal was judged by the last answer alone. And a key of 0 silently meant that the call had no name.
+- **Fix.** A 409 to a repeated attempt is asked again for about two minutes, so the handler usually gets the true answer, also in a module that was built earlier. Any refusal that follows another attempt, a restore or a recovery says that the call may have taken effect. So does a redirection: a model testing clients showed that a service which books and then answers 303 left its crew unreleased. From protocol 12 on, `ask` throws if the key is the number 0.
+- **Cost.** A true 409 that follows a failed attempt comes up to two minutes late. After a restore, no refusal is called certain again: the new cluster may have wrong credentials, and get 401 for a call that the old one had made. A program that leaves a numeric key at 0 now parks.
+
+| Not chosen | Why |
+|---|---|
+| Begin the text with "the service succeeded", which built modules already treat as a possible effect | Handlers take that for a success, so a 503 and then a 402 would count as paid |
+| Let 0 be a name | A program that never fills the field would have all its payments taken for one |
+| Throw for an empty text too | The manual promises that such calls are counted, and no first invoice is named by nothing |
+
+**Tests.** `ServiceAsks.ThatAreRefusedAfterAnUnansweredAttemptMayHaveTakenEffect`, `Services.ThatAnswerAnOverlapWith409AreAskedUntilTheyHaveTheFirstAnswer`, `CallKeys.TheNumberZeroIsTakenNeitherForANameNorForNone`.
