@@ -11,6 +11,7 @@
 #include "gateway/dispatch/fan_out.hpp"
 #include "gateway/http/text.hpp"
 #include "gateway/limits.hpp"
+#include "protocol/refusal_queue.hpp"
 
 namespace tandem::gateway {
 namespace {
@@ -60,6 +61,10 @@ void read_provenance(const char* at, Bookmark& bookmark) {
 
 Refusal silent_shard() {
     return Refusal("a shard did not answer: send it again, to any box", Status::service_unavailable);
+}
+
+Refusal foreign_id() {
+    return Refusal("that id is not part of this cluster's history", Status::conflict);
 }
 
 // `ask` puts the request to every shard. What some of them refuse still succeeds if `some_suffice`.
@@ -153,8 +158,11 @@ public:
         // A part's stream may be ahead of shard 0. Its own shards refuse a position that they have not reached.
         if (part) here->reached = ~Stamp{0};
         here->shared_past = {by_shard_.at(0).shared_past.former_origin, ~Stamp{0}};
+        const auto is_owner = [&](ShardId shard) { return !part || part->overlaps(layout.range_of(shard)); };
+        // For an id of the present branch only shard 0 is asked, and perhaps its child. They then speak for all.
+        const bool has_owner = std::ranges::any_of(by_shard_, [&](const auto& each) { return is_owner(each.first); });
         for (const auto& [shard, said] : by_shard_) {
-            if (part && !part->overlaps(layout.range_of(shard)) && by_shard_.size() > 1) continue;
+            if (has_owner && !is_owner(shard)) continue;
             here->shared_past.narrow_to(said.shared_past);
             here->ancestry.add(said.branches);
         }
@@ -287,7 +295,8 @@ void acknowledge(Services& services, const Token& token, std::string_view consum
         const request::Acknowledge whole{name, reach, through.position};
         part ? acknowledge_part(calls, {whole, *part}, done) : ask_everywhere(calls, whole, done);
     };
-    if (!through.issuer) return ask_all();
+    if (consumer.starts_with(refusal_queue_name)) return ask_all();  // Its route has judged the id.
+    if (!through.issuer) return done(foreign_id());
     const Issuer issuer = *through.issuer;
     const Map& map = services.map();
     const BranchId branch = map.since_11().branches.empty() ? BranchId{} : present_branch(map).id;
@@ -309,7 +318,7 @@ void acknowledge(Services& services, const Token& token, std::string_view consum
         // The records of an earlier consumer of that name have gone with it.
         const Issuer own = here->issuer.value_or(Issuer{});
         if (issuer.cluster == own.cluster && issuer.birth != own.birth) return done(std::nullopt);
-        done(Refusal("that id is not part of this cluster's history", Status::conflict));
+        done(foreign_id());
     };
     ask_shards(
         calls, judges, request::FollowBacklog{{consumer, token.prefix}},

@@ -27,19 +27,20 @@ std::uint64_t restores_behind(Era era) {
     return era / one_restore;
 }
 
+Era with_restores(Era era, std::uint64_t restores, WallTime now) {
+    return restores <= restores_behind(era) ? era : era_like(restores * one_restore, now);
+}
+
 std::optional<RecordNumber> find_fork(std::span<const EraStart> starts, RecordNumber latest, RecordNumber after,
                                       Era era) {
-    if (era == 0) return std::nullopt;
+    if (era == 0 || after == 0) return std::nullopt;
     const auto later = std::ranges::upper_bound(starts, era, {}, &EraStart::era);
     const RecordNumber end = later == starts.end() ? latest : later->first - 1;
-    // The reader has followed a restore that this history lacks, perhaps of a much older backup.
-    if (after != 0 && later != starts.begin() && restores_behind(era) > restores_behind(std::prev(later)->era))
-        return 0;
-    if (after > end) return end;
-    if (later == starts.begin() || std::prev(later)->era == era) return std::nullopt;
-    // The reader's era is not one of this output's, and may have branched off anywhere in the one before it.
-    const RecordNumber common = std::prev(later)->first - 1;
-    return after > common ? std::optional(common) : std::nullopt;
+    if (later != starts.begin() && std::prev(later)->era == era) return after > end ? std::optional(end) : std::nullopt;
+    // The output has forgotten the eras of its oldest records, and those records too.
+    if (later == starts.begin() && after <= end) return std::nullopt;
+    // Eras are in the order of time and not of descent, so one that is not listed may have branched off anywhere.
+    return 0;
 }
 
 }  // namespace tandem

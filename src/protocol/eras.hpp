@@ -31,6 +31,8 @@ Era era_after(Era previous, WallTime now);
 // Above every era of the cluster that was backed up, even if that one runs on.
 Era era_after_restore(Era backed_up, WallTime now);
 std::uint64_t restores_behind(Era era);
+// For a shard that may have lost the count.
+Era with_restores(Era era, std::uint64_t restores, WallTime now);
 
 // If a reader at `after` has seen records that this output lacks, the last one that they are sure to have in common.
 // `starts` are the output's latest eras, oldest first. `latest` is its last record, or any from `after` on.

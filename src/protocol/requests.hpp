@@ -261,16 +261,15 @@ struct TryLoading {
     LogIndex since{};  // It does nothing if the states have been tried after this entry.
 };
 
-using Any =
-    std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, Unused, Switch,
-                 WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare, OpenCut,
-                 AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge, DeleteConsumer,
-                 ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced, NextTable, AdoptTable,
-                 FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures, ListBranches, Guarded, RunAgain,
-                 DryCheck, KeepCheck, TryLoading, TakeCalls, AnswerCall, ListCalls, RaisePosition, ReadPosition,
-                 FollowPart, AcknowledgePart, KeyResumeAll, SetTableOnce, ListProducersInSlices, PrepareIfFit,
-                 RepeatEarlierErasures, ReadRemains, RaiseOwnPosition, FindLogEnd, EraseInRestore, Cancel, ListWaiting,
-                 FinishCommandOfAll, ReleaseOwnReplies, NameCaller, SubscribeBriefly, OpenQuery>;
+using Any = std::variant<
+    Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, Unused, Switch, WhichModules,
+    ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare, OpenCut, AdvanceCut, ReadCut, Restore,
+    RestorePart, PutConsumer, ReadBacklog, Acknowledge, DeleteConsumer, ListConsumers, FindReply, ReadLog, ReadTable,
+    SetTable, Erase, Fenced, NextTable, AdoptTable, FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures,
+    ListBranches, Guarded, RunAgain, DryCheck, KeepCheck, TryLoading, TakeCalls, AnswerCall, ListCalls, RaisePosition,
+    ReadPosition, FollowPart, AcknowledgePart, KeyResumeAll, SetTableOnce, ListProducersInSlices, PrepareIfFit,
+    RepeatEarlierErasures, ReadRemains, RaiseOwnPosition, FindLogEnd, EraseInRestore, Cancel, ListWaiting,
+    FinishCommandOfAll, ReleaseOwnReplies, NameCaller, SubscribeBriefly, OpenQuery, ListRefusalQueues, RaiseStamps>;
 
 template <class... Requests>
 bool is_any_of(ByteView request) {

@@ -56,6 +56,16 @@ struct RepeatEarlierErasures {
     std::vector<LedgerEntry> entries;
 };
 
+// These two are from `since::revived_refusals` on.
+// Answered by Backlogs, of which only the specs count.
+struct ListRefusalQueues {};
+
+// Gives the shard as many restores as this stamp counts, and puts all that it keeps from now on beyond it. Answered by
+// a Backlog whose `latest` is the shard's highest stamp, so with zero it only asks.
+struct RaiseStamps {
+    std::uint64_t to = 0;
+};
+
 // After an erasure. Answered by Remains.
 struct ReadRemains {
     ByteView name;

@@ -3,6 +3,7 @@
 
 #include "module/module.hpp"
 #include "module/schema/json.hpp"
+#include "protocol/refusal_queue.hpp"
 #include "tools/sim/cluster.hpp"
 
 namespace tandem::sim {
@@ -77,6 +78,23 @@ struct EmptiedShard : testing::Test {
 
 TEST_F(EmptiedShard, GetsTheModulesTablesAndConsumersBeforeItTakesAnInput) {
     expect_to_catch_up(1);
+}
+
+TEST_F(EmptiedShard, GetsTheQueuesOfRefusalsAndTheCountOfRestores) {
+    const auto keep_refusals_of = [&](std::string_view producer) {
+        std::string queue = name_of_refusal_queue(producer_id(producer));
+        ask_all(request::PutConsumer{{queue, mark_of_queue_owner(owner_id("head-end")), {}, 1000}});
+        return queue;
+    };
+    ask_all(request::RaiseStamps{2 * stamps_per_restore});
+    const std::string earlier = keep_refusals_of("earlier");
+    expect_to_catch_up(1);
+    for (const std::string& queue : {earlier, keep_refusals_of("later")}) {
+        ask_all(request::ReadBacklog{.consumer = queue}, [](const answer::Any& answer) {
+            ASSERT_TRUE(std::holds_alternative<answer::Backlog>(answer));
+            EXPECT_EQ(std::get<answer::Backlog>(answer).latest / stamps_per_restore, 2);
+        });
+    }
 }
 
 TEST_F(EmptiedShard, ThatLeadsTheChangesOfTablesDoesToo) {

@@ -27,6 +27,18 @@ TEST_F(RestoreNotes, ThatCannotBeListedAreNotTakenForNone) {
     EXPECT_THROW(RestoreNote(store, now), std::runtime_error);
 }
 
+TEST_F(RestoreNotes, LeaveRoomForTheJumpAtTheReleaseAndDoNotUseTheIdsUp) {
+    PlainId highest = 0;
+    for (WallTime night = now; night < now + 1000 * 24h; night += 24h) {
+        RestoreNote note(store, night);
+        const IdOffset at_restore = id_offset_after(note.ids_above(), night);
+        ASSERT_GT(at_restore, highest);
+        note.leave(night);
+        highest = id_offset_after(at_restore, night + 10 * 24h);
+        ASSERT_LT(highest, id_offset_after(0, night + 30 * 24h));
+    }
+}
+
 TEST_F(RestoreNotes, ThatCannotBeWrittenFailTheCommand) {
     fail_each("put");
     EXPECT_THAT([&] { RestoreNote(store, now).leave(now); },

@@ -1,4 +1,6 @@
 // What readers are told when they come back to a cluster that has gone on, or gone back, without them.
+#include <thread>
+
 #include "consumers/fixture.hpp"
 
 namespace tandem::support {
@@ -163,6 +165,56 @@ TEST(ReturningReaders, WhoAreSetBackAreToldOfEachRepeatHoweverOftenTheyConnect) 
         EXPECT_EQ(historian.data.find("perhaps_repeated") != std::string::npos, count <= 3) << count;
         fresh.client().ask(acknowledgement("all", historian.id));
     }
+}
+
+TEST(ReturningReaders, WhoStoreNoIdAreToldOfWhatARestoreMayRepeat) {
+    const TempFolder folder;
+    const std::string refusals = "/v1/producers/shop/refusals";
+    std::string through;
+    {
+        TestCluster old({.module = TALKERS, .boxes = 3});
+        old.client().ask({"PUT", "/v1/consumers/all", R"({"prefix":"talker/"})"});
+        old.client().ask({"PUT", refusals});
+        have_all_say(old, 1, {.lines = 2});
+        ASSERT_THAT(old.tandem({"backup", "--to", folder.path()}), prints("Backed up"));
+        through = serialize(old.client().get(refusals).at("through"));
+    }
+    TestCluster fresh({.module = TALKERS, .boxes = 3, .shards = 1});
+    ASSERT_THAT(fresh.tandem({"restore", "--from", folder.path()}), prints("nothing runs"));
+    ASSERT_THAT(fresh.tandem({"release"}), prints("Released"));
+    have_all_say(fresh, 1, {});
+    ReturningReader ledger{"/v1/consumers/all/output?"};
+    for (int count = 1; count <= 3; ++count) {
+        ASSERT_THAT(ledger.read(fresh, 1), ElementsAre(std::to_string(count)));
+        EXPECT_EQ(ledger.data.find("perhaps_repeated") != std::string::npos, count <= 2) << count;
+    }
+
+    const auto acknowledge = [&](const std::string& id) {
+        return fresh.client().call({"POST", refusals + "/ack", fmt::format(R"({{"through":{}}})", id)}).status;
+    };
+    EXPECT_EQ(acknowledge(through), 409);
+    EXPECT_EQ(acknowledge(serialize(fresh.client().get(refusals).at("through"))), 200);
+}
+
+TEST(ReturningReaders, OfAPartAreBelievedWhileAnotherPartsShardSplits) {
+    TestCluster cluster({.module = TALKERS, .boxes = 3, .shards = 2});
+    cluster.client().ask({"PUT", "/v1/consumers/all", R"({"prefix":"talker/"})"});
+    have_all_say(cluster, 40, {});
+    ReturningReader reader{"/v1/consumers/all/output?part=1/2&"};
+    reader.read(cluster, 1);
+    rest::Request request = acknowledgement("all", reader.id);
+    request.target += "?part=1/2";
+    std::atomic<int> conflicts = 0;
+    std::vector<std::jthread> acknowledgers(4);
+    for (std::jthread& each : acknowledgers) {
+        each = std::jthread([&](const std::stop_token& stop) {
+            rest::Client client(cluster.cluster_file(), patience);
+            while (!stop.stop_requested()) conflicts += client.call(request).status == 409 ? 1 : 0;
+        });
+    }
+    EXPECT_THAT(cluster.tandem({"split", "--to", "16"}), prints("has 16 shards"));
+    acknowledgers.clear();
+    EXPECT_EQ(conflicts, 0);
 }
 
 TEST(ReturningReaders, OfTheClientAreToldOfWhatWasAcknowledgedMeanwhile) {

@@ -21,7 +21,7 @@ TEST(Bookmarks, AreGoodOnlyInTheirOwnLineOfHistory) {
                (standing.has_seen_other_history ? ", reset" : "");
     };
     EXPECT_EQ(judge(restored + 500, Issuer{2, 20}), "go on");
-    EXPECT_EQ(judge(restored + 500, std::nullopt), "go on") << "an id of 0.5.0";
+    EXPECT_EQ(judge(restored + 500, std::nullopt), "start, reset") << "an id of 0.5.0, of any cluster";
     EXPECT_EQ(judge(100, Issuer{1, 10}), "go on") << "within the backup";
     EXPECT_EQ(judge(101, Issuer{1, 10}), "go on, reset") << "past the backup";
     EXPECT_EQ(judge(50, Issuer{1, 11}), "start, reset") << "of a consumer that the backup lacks";

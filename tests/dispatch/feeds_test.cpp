@@ -67,10 +67,10 @@ TEST(Eras, ShowWhereAReadersHistoryLeftTheOutputs) {
     EXPECT_EQ(find_fork(starts, 100, 4, 10), std::nullopt) << "an era that has been forgotten";
     EXPECT_EQ(find_fork(starts, 100, 99, 0), std::nullopt);
     EXPECT_EQ(find_fork(starts, 100, 11, 20), 10);
-    EXPECT_EQ(find_fork(starts, 100, 5, 10), 4);
-    EXPECT_EQ(find_fork(starts, 100, 99, 30), 10);
-    EXPECT_EQ(find_fork(starts, 100, 99, 50), 10);
-    EXPECT_EQ(find_fork(starts, 60, 99, 50), 60);
+    EXPECT_EQ(find_fork(starts, 100, 5, 10), 0);
+    EXPECT_EQ(find_fork(starts, 100, 99, 30), 0);
+    EXPECT_EQ(find_fork(starts, 100, 99, 50), 0);
+    EXPECT_EQ(find_fork(starts, 60, 99, 40), 60);
 
     const WallTime now(500'000h);
     const Era backed_up = era_after(0, now);

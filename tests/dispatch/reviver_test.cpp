@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/protocol_12.hpp"
 #include "rig.hpp"
 
 namespace tandem {
@@ -40,7 +41,7 @@ TEST(Reviver, GivesAConsumerItsStampsBeforeTheShardRunsAgain) {
     Reviver reviver(
         dispatcher, [&](const auto&... /*change*/) { when_caught_up = latest[1]; }, gather_no_erasures);
     Map map{.boxes = {{.state = BoxState::up}}, .shards = std::vector<ShardPlan>(2)};
-    map.protocol = newest_protocol;
+    map.protocol = since::revived_refusals - 1;
     map.later.set_back = {{1, 7}};
     dispatcher.set_map(std::make_shared<Map>(map));
     for (const ShardId shard : {0, 1}) dispatcher.deliver(Rig::frame_of(to_gateway::Led{shard, 0}));

@@ -21,6 +21,12 @@ std::uint32_t page_bytes_for(std::size_t shards) {
     return static_cast<std::uint32_t>(std::clamp<std::size_t>(of_all_shards / shards, 4U << 10U, 256U << 10U));
 }
 
+// Zero if there has been none. It is a whole millisecond, as an id can hold it.
+Stamp last_before_restore(Stamp latest) {
+    constexpr Stamp latest_time = stamps_per_restore - stamps_per_restore % 1000;
+    return latest < stamps_per_restore ? 0 : (latest / stamps_per_restore - 1) * stamps_per_restore + latest_time;
+}
+
 }  // namespace
 
 std::optional<answer::FollowedOnBranch> followed_in(const answer::Any& answer) {
@@ -137,7 +143,12 @@ void BacklogReader::open() {
                          : StreamPosition{};
         start_afresh();
     }
-    if (!after_) delivered_ = acknowledged_;
+    if (!after_) {
+        // It relies on its acknowledgements, which a restore or a recovery may have undone.
+        delivered_ = acknowledged_;
+        const Stamp seen = std::max(last_before_restore(latest_), ancestry_.last_before_loss());
+        if (seen != 0) perhaps_seen_ = StreamPosition::last_at(seen);
+    }
     if (delivered_ > acknowledged_) remind_at_ = calls_.now() + reminder_interval;
     sink_->on_open(bookmark_at(delivered_), standing.has_seen_other_history);
     const bool has_own_place = after_ && (standing.is_position_good || !standing.has_seen_other_history);

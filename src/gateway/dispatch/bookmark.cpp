@@ -19,6 +19,11 @@ Stamp last_good_stamp(const LoggedBranch& ancestor, Stamp left_at) {
 }  // namespace
 
 void Ancestry::add(const LoggedBranches& of_shard) {
+    for (std::size_t next = 1; next < of_shard.size(); ++next) {
+        if (const LoggedBranch& left = of_shard[next - 1];
+            of_shard[next].branch.follows_loss && left.state == State::own)
+            last_before_loss_ = std::max(last_before_loss_, left.shared_through);
+    }
     if (!shared_) {
         shared_ = of_shard;
         return;

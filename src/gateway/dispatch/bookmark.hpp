@@ -51,9 +51,12 @@ public:
     [[nodiscard]] std::optional<Found> find(std::uint32_t name) const;
     // Of the present branch. Empty if the shards have none.
     [[nodiscard]] std::optional<Provenance> provenance() const;
+    // The records up to here are from before the latest accepted loss, which may have undone their acknowledgement.
+    [[nodiscard]] Stamp last_before_loss() const { return last_before_loss_; }
 
 private:
     std::optional<LoggedBranches> shared_;
+    Stamp last_before_loss_ = 0;
 };
 
 // What the shards say of a consumer.

@@ -19,33 +19,30 @@ Issuer issuer_of(const Map& map, Stamp birth) {
 }
 
 Standing standing_by_rules_of_0_6(const Bookmark& bookmark, const ConsumerHistory& here) {
-    const std::optional<Issuer>& issuer = bookmark.issuer;
+    // An id of 0.5 does not say which cluster gave it out.
+    if (!bookmark.issuer || !here.issuer) return {false, true};
+    const Issuer& issuer = *bookmark.issuer;
+    const Issuer& own = *here.issuer;
     // No shard of this history can be behind a position that it has given out.
     const bool is_ahead = bookmark.position.stamp > here.reached;
-    if (issuer && here.issuer) {
-        const bool is_in_line = !is_ahead && has_had_recoveries(here, here.issuer->recoveries, issuer->recoveries);
-        if (issuer->cluster == here.issuer->cluster) {
-            const bool was_recovered = issuer->recoveries != here.issuer->recoveries;
-            if (issuer->birth != here.issuer->birth) return {false, was_recovered};
-            return {is_in_line, is_ahead || was_recovered};
-        }
-        if (const SharedPast& shared = here.shared_past;
-            issuer->cluster == static_cast<std::uint32_t>(shared.former_origin)) {
-            const bool is_shared = bookmark.position.stamp % stamps_per_restore <= shared.through;
-            return {is_in_line && is_shared && issuer->birth == here.issuer->birth, true};
-        }
+    const bool is_in_line = !is_ahead && has_had_recoveries(here, own.recoveries, issuer.recoveries);
+    if (issuer.cluster == own.cluster) {
+        const bool was_recovered = issuer.recoveries != own.recoveries;
+        if (issuer.birth != own.birth) return {false, was_recovered};
+        return {is_in_line, is_ahead || was_recovered};
     }
-    if (is_ahead) return {false, true};
-
-    bool is_of_parent = bookmark.restores + 1 == here.restores;  // The cluster that was backed up.
-    const bool is_past_cut = bookmark.position.stamp > here.restored_from;
-    if (!issuer || !here.issuer) return {true, bookmark.restores != here.restores && (!is_of_parent || is_past_cut)};
-    is_of_parent = is_of_parent && issuer->birth == static_cast<std::uint32_t>(here.restored_birth);
-    const bool has_backups_recoveries = issuer->recoveries == here.restored_recoveries.value_or(0);
-    const bool is_in_line = has_backups_recoveries || issuer->recoveries == 0;
-    if (is_of_parent) return {is_in_line, is_past_cut || !has_backups_recoveries};
+    if (const SharedPast& shared = here.shared_past;
+        issuer.cluster == static_cast<std::uint32_t>(shared.former_origin)) {
+        const bool is_shared = bookmark.position.stamp % stamps_per_restore <= shared.through;
+        return {is_in_line && is_shared && issuer.birth == own.birth, true};
+    }
+    const bool is_of_backed_up_cluster =
+        bookmark.restores + 1 == here.restores && issuer.birth == static_cast<std::uint32_t>(here.restored_birth);
     // Nothing shows that its reader ever read this consumer's backlog.
-    return {false, true};
+    if (is_ahead || !is_of_backed_up_cluster) return {false, true};
+    const bool is_past_cut = bookmark.position.stamp > here.restored_from;
+    const bool has_backups_recoveries = issuer.recoveries == here.restored_recoveries.value_or(0);
+    return {has_backups_recoveries || issuer.recoveries == 0, is_past_cut || !has_backups_recoveries};
 }
 
 }  // namespace tandem

@@ -2,7 +2,9 @@
 
 #include <set>
 
+#include "base/protocol_12.hpp"
 #include "gateway/dispatch/revival_survey.hpp"
+#include "protocol/refusal_queue.hpp"
 
 namespace tandem {
 namespace {
@@ -16,6 +18,13 @@ struct RevivalCaller final : Caller {
 
     OnRevivalAnswer next;
 };
+
+// Otherwise it is an earlier one of that name. The owner of a queue of refusals may change the rest of its prefix.
+bool is_same_consumer(const ConsumerSpec& one, const ConsumerSpec& other) {
+    if (one.name.starts_with(refusal_queue_name))
+        return one.prefix.starts_with(other.prefix.substr(0, queue_owner_mark_size));
+    return one.prefix == other.prefix && one.types == other.types;
+}
 
 }  // namespace
 
@@ -189,10 +198,23 @@ private:
         });
     }
 
+    [[nodiscard]] bool revives_refusals() const { return round_->map().protocol >= since::revived_refusals; }
+
+    // With the queues of refusals.
+    void list_consumers(ShardId shard, const std::function<void(const std::vector<BacklogSummary>&)>& go_on) {
+        expect<answer::Backlogs>(shard, request::ListConsumers{}, [=, this](const answer::Backlogs& consumers) {
+            if (!revives_refusals()) return go_on(consumers.backlogs);
+            expect<answer::Backlogs>(shard, request::ListRefusalQueues{}, [=](answer::Backlogs all) {
+                std::ranges::copy(consumers.backlogs, std::back_inserter(all.backlogs));
+                go_on(all.backlogs);
+            });
+        });
+    }
+
     void gather_consumers(std::size_t source) {
         if (source == sources_.size()) return find_deleted_consumers();
-        expect<answer::Backlogs>(sources_[source], request::ListConsumers{}, [=, this](const answer::Backlogs& listed) {
-            for (const BacklogSummary& backlog : listed.backlogs) {
+        list_consumers(sources_[source], [=, this](const std::vector<BacklogSummary>& listed) {
+            for (const BacklogSummary& backlog : listed) {
                 wanted_.try_emplace(backlog.spec.name, backlog.spec);
                 stamps_to_copy_.emplace_back(sources_[source], backlog.spec.name);
             }
@@ -201,13 +223,15 @@ private:
     }
 
     void find_deleted_consumers() {
-        expect<answer::Backlogs>(set_back_.shard, request::ListConsumers{}, [this](const answer::Backlogs& own) {
-            for (const BacklogSummary& backlog : own.backlogs) {
+        list_consumers(set_back_.shard, [this](const std::vector<BacklogSummary>& own) {
+            for (const BacklogSummary& backlog : own) {
                 const ConsumerSpec& spec = backlog.spec;
                 const auto wanted = wanted_.find(spec.name);
-                if (wanted == wanted_.end() || wanted->second.prefix != spec.prefix ||
-                    wanted->second.types != spec.types)
+                if (wanted == wanted_.end() || !is_same_consumer(wanted->second, spec)) {
                     deleted_.push_back(spec.name);
+                } else if (wire::encode(wanted->second) == wire::encode(spec)) {
+                    wanted_.erase(wanted);  // There may be thousands, and a round that fails begins again.
+                }
             }
             mend_consumers();
         });
@@ -224,7 +248,7 @@ private:
             name = wanted_.begin()->first;
             wire::put_frame<request::Any>(command, request::PutConsumer{wanted_.extract(name).mapped()});
         } else {
-            return copy_stamps(0);
+            return revives_refusals() ? raise_stamps(0, 0) : copy_stamps(0);
         }
         expect<answer::Done>(set_back_.shard, request::Fenced{fence_, wire::Fixed64{hash64(name)}, command.view()},
                              [this](const auto&) { mend_consumers(); });
@@ -232,6 +256,17 @@ private:
 
     // Stamps count the restores behind them, and the shard may have lost that count. Its next records would then lie
     // before every reader's position.
+    void raise_stamps(std::size_t source, Stamp highest) {
+        if (source == sources_.size()) {
+            return expect<answer::Backlog>(set_back_.shard, request::RaiseStamps{highest},
+                                           [this](const auto&) { repeat_earlier_erasures(); });
+        }
+        expect<answer::Backlog>(sources_[source], request::RaiseStamps{}, [=, this](const answer::Backlog& told) {
+            raise_stamps(source + 1, std::max(highest, told.latest));
+        });
+    }
+
+    // Before `since::revived_refusals`, only the consumers that exist can be given that count.
     void copy_stamps(std::size_t place) {
         if (place == stamps_to_copy_.size()) return repeat_earlier_erasures();
         const auto read_with = [=, this](Stamp latest) {

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "base/protocol_11.hpp"
+#include "base/protocol_12.hpp"
 #include "gateway/consumers.hpp"
 #include "gateway/dispatch/fan_out.hpp"
 #include "gateway/http/json_fields.hpp"
@@ -15,6 +16,7 @@ namespace {
 constexpr std::uint64_t refusal_quota_bytes = std::uint64_t{1} << 30U;
 constexpr std::size_t refusal_page_bytes = std::size_t{4} << 20U;  // Of all shards together.
 constexpr std::size_t least_refusal_page_bytes = 4096;
+constexpr Stamp longest_lag_of_stamps = 1'000'000;
 
 // Throws before the upgrade, when a shard of 0.6 would take the queue for a consumer.
 std::string queue_in(const Exchange& exchange) {
@@ -25,6 +27,11 @@ std::string queue_in(const Exchange& exchange) {
 
 std::string queue_prefix_of(const Grant& token) {
     return mark_of_queue_owner(owner_id(token.owner)) + (token.person ? std::string(only_own_inputs) : token.prefix);
+}
+
+// It changes with each restore and each recovery. A box of 0.7.0 would judge such an id as a consumer's.
+std::optional<Issuer> issuer_of_refusals(const Map& map) {
+    return map.protocol >= since::revived_refusals ? std::optional(issuer_of(map, {})) : std::nullopt;
 }
 
 void answer_no_queue(const Reply& reply) {
@@ -41,9 +48,16 @@ public:
         if (page == nullptr) return;
         records_.append(page->records);
         through_ = std::min(through_, page->stop.value_or(StreamPosition::last_at(page->latest)));
+        least_latest_ = std::min(least_latest_, page->latest);
+        latest_ = std::max(latest_, page->latest);
     }
 
-    void send(const Reply& reply, const Catalog& catalog, const std::string& queue) const {
+    [[nodiscard]] Stamp latest() const { return latest_; }
+    // A shard with a slow clock, or one that has lost its count of restores, hides the others' refusals.
+    [[nodiscard]] bool has_laggard() const { return is_whole_ && latest_ - least_latest_ > longest_lag_of_stamps; }
+
+    void send(const Reply& reply, const Services& services, const std::string& queue) const {
+        const Catalog& catalog = services.catalog;
         if (!has_queue_) return answer_no_queue(reply);
         if (!is_whole_) return reply.failure(Failure::unknown);
         Buffer body;
@@ -59,7 +73,7 @@ public:
             append(record, *refusal, catalog, body);
         }
         body.append(R"(],"through":")");
-        append_id(queue, {through_}, body);
+        append_id(queue, {.position = through_, .issuer = issuer_of_refusals(services.map())}, body);
         body.append("\"}");
         reply.json(std::string(body.view()));
     }
@@ -78,9 +92,30 @@ private:
 
     std::string records_;
     StreamPosition through_ = StreamPosition::last_at(~Stamp{0});  // No shard has another refusal up to here.
+    Stamp least_latest_ = ~Stamp{0};
+    Stamp latest_ = 0;
     bool has_queue_ = true;
     bool is_whole_ = true;
 };
+
+// `latest` is zero at first, and otherwise what the shards must catch up with.
+void read_refusals(Services& services, const Reply& reply, const std::string& queue, const std::string& reach,
+                   Stamp latest) {
+    const std::vector<ShardId> shards = every_shard(services.calls());
+    const auto page_bytes =
+        static_cast<std::uint32_t>(std::max(least_refusal_page_bytes, refusal_page_bytes / shards.size()));
+    const auto pages = std::make_shared<RefusalPages>();
+    ask_shards(
+        services.calls(), shards,
+        request::ReadBacklog{.consumer = queue, .reach = reach, .latest = latest, .page_bytes = page_bytes},
+        [pages](ShardId /*shard*/, const answer::Any& answer) { pages->take(answer); },
+        [=, &services](const std::vector<ShardId>& silent) {
+            if (!silent.empty()) return reply.failure(Failure::unknown);
+            if (latest == 0 && pages->has_laggard())
+                return read_refusals(services, reply, queue, reach, pages->latest());
+            pages->send(reply, services, queue);
+        });
+}
 
 }  // namespace
 
@@ -98,19 +133,7 @@ void keep_refusals(Exchange& exchange) {
 }
 
 void get_refusals(Exchange& exchange) {
-    Services& services = exchange.services;
-    const std::string queue = queue_in(exchange);
-    const std::string reach = queue_prefix_of(exchange.token);
-    const std::vector<ShardId> shards = every_shard(services.calls());
-    const auto page_bytes =
-        static_cast<std::uint32_t>(std::max(least_refusal_page_bytes, refusal_page_bytes / shards.size()));
-    const auto pages = std::make_shared<RefusalPages>();
-    ask_shards(
-        services.calls(), shards, request::ReadBacklog{.consumer = queue, .reach = reach, .page_bytes = page_bytes},
-        [pages](ShardId /*shard*/, const answer::Any& answer) { pages->take(answer); },
-        [&services, pages, queue, reply = exchange.reply](const std::vector<ShardId>& silent) {
-            silent.empty() ? pages->send(reply, services.catalog, queue) : reply.failure(Failure::unknown);
-        });
+    read_refusals(exchange.services, exchange.reply, queue_in(exchange), queue_prefix_of(exchange.token), 0);
 }
 
 void acknowledge_refusals(Exchange& exchange) {
@@ -119,7 +142,10 @@ void acknowledge_refusals(Exchange& exchange) {
     read_json_fields(exchange.body, {{"through", &through}});
     Token reaching = exchange.token;
     reaching.prefix = queue_prefix_of(exchange.token);
-    acknowledge(exchange.services, reaching, queue, required_bookmark(queue, through),
+    const Bookmark bookmark = required_bookmark(queue, through);
+    if (bookmark.issuer && bookmark.issuer != issuer_of(exchange.services.map(), {}))
+        throw Refusal("that id is from before a restore or a recovery: read the refusals again", Status::conflict);
+    acknowledge(exchange.services, reaching, queue, {bookmark.position},
                 [reply = exchange.reply](const std::optional<Refusal>& refusal) {
                     if (!refusal) return reply.done("acknowledged");
                     if (refusal->status() == Status::not_found) return answer_no_queue(reply);

@@ -83,6 +83,17 @@ void keep_moved_tail_beyond(Turn& turn, Consumer& consumer, Stamp latest) {
         move_kept_records(turn, consumer, moved_beyond, latest);
 }
 
+void raise_stamps(Turn& turn, Stamp latest) {
+    ShardState& shard = turn.shard;
+    shard.era = with_restores(shard.era, latest / stamps_per_restore, shard.now);
+    if (!shard.consumers) return;
+    for (auto& [name, consumer] : shard.consumers->by_name) {
+        if (consumer.is_call_queue()) continue;  // Its stamps never leave the shard.
+        keep_moved_tail_beyond(turn, consumer, latest);
+        consumer.latest = std::max(consumer.latest, latest);
+    }
+}
+
 void jump_plain_ids(Turn& turn, IdOffset id) {
     ShardState& shard = turn.shard;
     shard.id_offset = id_offset_after(std::max(shard.id_offset, id), shard.now);

@@ -25,6 +25,8 @@ void note_committed(ShardState& shard, WallTime before, CommittedMoment last_ent
 void move_doubtful_tail(Turn& turn);
 // The other shards' stamps have come as far as `latest`, and so may their acknowledgements.
 void keep_moved_tail_beyond(Turn& turn, Consumer& consumer, Stamp latest);
+// The same for all its consumers, and for those that it makes later.
+void raise_stamps(Turn& turn, Stamp latest);
 
 // Makes the plain ids of all later records jump past `id` and the clock.
 void jump_plain_ids(Turn& turn, IdOffset id);

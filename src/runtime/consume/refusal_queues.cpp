@@ -62,6 +62,15 @@ bool has_full_refusal_queue(const Turn& turn, ProducerId producer, OwnerId sende
            is_queue_of(sender, *queue);
 }
 
+std::vector<BacklogSummary> list_refusal_queues(const ShardState& shard) {
+    std::vector<BacklogSummary> queues;
+    if (!shard.consumers) return queues;
+    const auto& by_name = shard.consumers->by_name;
+    for (auto queue = by_name.lower_bound(refusal_queue_name); queue != by_name.end(); ++queue)
+        queues.push_back({queue->second.spec});
+    return queues;
+}
+
 void drop_refusal_queue(ShardState& shard, ProducerId producer) {
     if (find_refusal_queue(shard, producer) == nullptr) return;
     shard.consumers->by_name.erase(name_of_refusal_queue(producer));

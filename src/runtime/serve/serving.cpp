@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "protocol/notice.hpp"
+#include "runtime/consume/branches.hpp"
+#include "runtime/consume/doubtful_tail.hpp"
 #include "runtime/consume/refusal_queues.hpp"
 #include "runtime/cut/restore.hpp"
 #include "runtime/deploy/check.hpp"
@@ -245,6 +247,13 @@ public:
     void operator()(const request::DeleteConsumer& deletion) { serve_consumer(turn_, client_, deletion); }
     void operator()(const request::ListConsumers& /*list*/) {
         if (turn_.outputs != nullptr) answer(answer::Backlogs{summarize_backlogs(shard_, turn_.workspace)});
+    }
+    void operator()(const request::ListRefusalQueues& /*list*/) {
+        if (has_room_to_answer()) answer(answer::Backlogs{list_refusal_queues(shard_)});
+    }
+    void operator()(const request::RaiseStamps& raise) {
+        raise_stamps(turn_, raise.to);
+        answer(answer::Backlog{.latest = highest_stamp(shard_, shard_.now)});
     }
 
     void operator()(const request::FollowPart& follow) { serve_consumer(turn_, client_, follow); }

@@ -20,7 +20,7 @@ public:
 
 private:
     ObjectStore& store_;
-    IdOffset earlier_ = 0;
+    std::string earlier_;  // The name of the highest note.
     PlainId ids_above_ = 0;
 };
 
