@@ -193,11 +193,13 @@ TEST(Restore, ThatCannotLeaveItsNoteSaysSoAndLeavesItWhenRunAgain) {
 
 TEST(Restore, ThatBrokeOffOrIsMalformedCannotBeReleased) {
     TestCluster fresh({.module = BANK, .boxes = 3});
-    fresh.client().ask({"POST", "/v1/restores/1"});
+    EXPECT_THAT(fresh.call(0, {"POST", "/v1/restores/1"}).problem(), HasSubstr("this command is too old"));
+    fresh.client().ask({"POST", "/v1/restores/1", "", {{"Tandem-Obeys-Ledger", "true"}}});
     EXPECT_THAT(fresh.tandem({"release"}), fails_with("not finished"));
     EXPECT_EQ(fresh.call(0, {"PUT", "/v1/restores/1/0?offset=9", "\3abc"}).status, 409);
     EXPECT_THAT(fresh.call(0, {"PUT", "/v1/restores/1/0", "\3xyz"}).problem(), HasSubstr("cannot read"));
-    EXPECT_THAT(fresh.call(0, {"POST", "/v1/restores/2"}).problem(), HasSubstr("another backup"));
+    EXPECT_THAT(fresh.call(0, {"POST", "/v1/restores/2", "", {{"Tandem-Obeys-Ledger", "true"}}}).problem(),
+                HasSubstr("another backup"));
     EXPECT_EQ(fresh.call(0, {"POST", "/v1/restores/1/end"}).status, 409);
     EXPECT_THAT(fresh.tandem({"release"}), fails_with("not finished"));
     EXPECT_EQ(fresh.call(0, numbered_deposit(1)).status, 503);

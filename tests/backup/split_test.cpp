@@ -108,7 +108,7 @@ TEST(Split, WaitsForARestoreThatIsUnderWay) {
         ASSERT_THAT(cluster.tandem({"backup", "--to", folder.path()}), prints("2 shards"));
     }
     TestCluster fresh({.module = BANK, .boxes = 3, .shards = 2});
-    ASSERT_EQ(fresh.client().ask({"POST", "/v1/restores/1"}).at("shards"), 2);
+    ASSERT_EQ(fresh.client().ask({"POST", "/v1/restores/1", "", {{"Tandem-Obeys-Ledger", "true"}}}).at("shards"), 2);
     EXPECT_THAT(fresh.tandem({"split", "--to", "5", "--timeout", "2"}), fails_with("no restore is under way"));
     EXPECT_THAT(fresh.tandem({"restore", "--from", folder.path()}), prints("into 2 shards"));
     ASSERT_TRUE(eventually([&] { return shards_of(fresh) == 5; }));

@@ -133,6 +133,24 @@ TEST(BackupThatFollows, IsRestoredByItsTimeThoughTheFoldersSingleBackupIsDamaged
     EXPECT_EQ(second.state("invoice/1").at("step"), "issued");
 }
 
+// As after a change of keys, the file that it began with no longer lets it in.
+TEST(BackupThatFollows, ReadsItsClusterFileAgainWhenACutFails) {
+    const TempFolder folder;
+    TestCluster cluster({.module = INVOICES, .boxes = 3});
+    ClusterFile file = cluster.cluster_file();
+    const auto write_token = [&](const std::string& name) {
+        const std::string wanted = fmt::format(R"({{"name":"{}","role":"admin"}})", name);
+        file.token = cluster.client().ask({"POST", "/v1/tokens", wanted}).at("token").as_string();
+        save_cluster_file(file, cluster.folder().cluster_file());
+    };
+    write_token("former");
+    const FollowingBackup backup(cluster, {"--to", folder.path(), "--every", "1s"});
+    ASSERT_TRUE(eventually([&] { return !backup.cuts().empty(); }));
+    write_token("later");
+    ASSERT_THAT(cluster.tandem({"token", "revoke", "former"}), prints());
+    backup.await_fresh_cut();
+}
+
 TEST(BackupThatFollows, AddsOnlyChangesToAFolderDeletesOldCutsAndShowsItsAgeAtEveryBox) {
     const TempFolder folder;
     TestCluster first({.module = INVOICES, .boxes = 3});

@@ -183,7 +183,9 @@ Refusal make(Map& map, const change::ListBackupPlace& list) {
     if (wire::encode(list.place).size() > most_bytes)
         return fmt::format("the names of a backup's place and key file may have {} bytes together", most_bytes);
     std::vector<BackupPlace>& places = map.since_11().backup_places;
-    std::erase_if(places, [&](const BackupPlace& known) { return known.place == list.place.place; });
+    std::erase_if(places, [&](const BackupPlace& known) {
+        return known.place == list.place.place && known.url == list.place.url;
+    });
     if (places.size() == BackupPlace::most_listed) places.erase(places.begin());
     places.push_back(list.place);
     return std::nullopt;

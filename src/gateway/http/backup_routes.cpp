@@ -6,6 +6,7 @@
 #include <boost/json/value_from.hpp>
 #include <random>
 
+#include "base/protocol_12.hpp"
 #include "client/rest/layout_json.hpp"
 #include "gateway/dispatch/bookmark.hpp"
 #include "gateway/dispatch/cut_taker.hpp"
@@ -29,12 +30,10 @@ wire::Fixed64 id_in(const Exchange& exchange) {
     return wire::Fixed64{parse_count(exchange.target.segments().at(2), "the id")};
 }
 
-void ask_shard_in(const Exchange& exchange, const request::Any& request,
-                  std::function<void(const answer::Any&)> on_answer) {
+ShardId shard_in(const Exchange& exchange) {
     const std::uint64_t shard = parse_count(exchange.target.segments().at(3), "the shard");
-    Calls& calls = exchange.services.calls();
-    if (shard >= calls.shard_count()) throw Refusal("there is no such shard", Status::not_found);
-    calls.call(static_cast<ShardId>(shard), request, caller_for(exchange.reply, std::move(on_answer)));
+    if (shard >= exchange.services.calls().shard_count()) throw Refusal("there is no such shard", Status::not_found);
+    return static_cast<ShardId>(shard);
 }
 
 // Calls `then` if every shard takes the step, with what was true of any of them before. Otherwise it replies.
@@ -144,11 +143,12 @@ void note_stored_cut(Exchange& exchange) {
 void get_cut_page(Exchange& exchange) {
     const CutCursor from{exchange.target.count("unit").value_or(0), exchange.target.count("offset").value_or(0)};
     const request::ReadCut read{id_in(exchange), from, limits::message_bytes};
-    ask_shard_in(exchange, read, [reply = exchange.reply](const answer::Any& answer) {
+    const auto on_answer = [reply = exchange.reply](const answer::Any& answer) {
         const auto* page = std::get_if<answer::CutPage>(&answer);
         if (page == nullptr) return reply.problem(Status::gone, cut_is_lost);
         reply.send({.body = wire::encode(*page), .content_type = octets});
-    });
+    };
+    exchange.services.calls().call(shard_in(exchange), read, caller_for(exchange.reply, on_answer));
 }
 
 void get_module_file(Exchange& exchange) {
@@ -168,6 +168,13 @@ void get_module_file(Exchange& exchange) {
 void begin_restore(Exchange& exchange) {
     Services& services = exchange.services;
     const Map& map = services.map();
+    if (map.protocol >= since::obeyed_ledgers && !exchange.header("Tandem-Obeys-Ledger")) {
+        throw Refusal(
+            fmt::format(
+                "this command is too old, and might bring erased processes back. Restore with that of Tandem {}",
+                program_version()),
+            Status::conflict);
+    }
     if (map.later.since_9.restore != RestoreStage::loading &&
         (map.shards_wanted > map.shard_count() || map.standbys != 0))
         throw Refusal(change::AdvanceRestore::awaits_splits, Status::service_unavailable);
@@ -192,12 +199,26 @@ void post_restore_module(Exchange& exchange) {
               });
 }
 
+// A restore that is run again must not put into the logs what has been erased since. So once anything has been erased,
+// an empty part at this one's end first finds out whether the shard has it already.
 void put_restore_part(Exchange& exchange) {
-    const request::RestorePart part{id_in(exchange), exchange.target.count("offset").value_or(0), exchange.body};
-    ask_shard_in(exchange, part, [reply = exchange.reply](const answer::Any& answer) {
-        const auto* refused = std::get_if<answer::Refused>(&answer);
-        refused != nullptr ? reply.problem(Status::conflict, refused->detail) : reply.done("saved");
-    });
+    const ShardId shard = shard_in(exchange);
+    const wire::Fixed64 backup = id_in(exchange);
+    const std::uint64_t offset = exchange.target.count("offset").value_or(0);
+    const request::RestorePart probe{backup, offset + exchange.body.size()};
+    Calls& calls = exchange.services.calls();
+    const auto bytes = std::make_shared<const std::string>(std::move(exchange.body));
+    const auto send = [=, &calls, reply = exchange.reply] {
+        calls.call(shard, request::RestorePart{backup, offset, *bytes},
+                   caller_for(reply, [reply](const answer::Any& answer) {
+                       const auto* refused = std::get_if<answer::Refused>(&answer);
+                       refused != nullptr ? reply.problem(Status::conflict, refused->detail) : reply.done("saved");
+                   }));
+    };
+    if (exchange.services.map().erasures.empty()) return send();
+    calls.call(shard, probe, caller_for(exchange.reply, [send, reply = exchange.reply](const answer::Any& answer) {
+                   std::holds_alternative<answer::Done>(answer) ? reply.done("saved") : send();
+               }));
 }
 
 void finish_restore(Exchange& exchange) {

@@ -52,12 +52,28 @@ void finish_erasure(Services& services, const Reply& reply, const std::string& p
         change::Any change = erased.purge;
         // The earlier positions stay, since the map tells by them whether a recovery has undone the erasure.
         std::ranges::copy(ends, std::back_inserter(purge_in(change).erasures));
-        purge(services, reply, change, {{"was_running", erased.was_running}});
+        json::array untold;
+        for (const BackupPlace& place : services.map().since_11().backup_places) untold.emplace_back(place.place);
+        json::object fields{{"was_running", erased.was_running}};
+        if (!untold.empty()) fields["backups_not_told"] = std::move(untold);
+        purge(services, reply, change, std::move(fields));
     };
     if (!services.calls().speaks(since::guarded_erasures)) return purge_through({});
     std::vector<ShardId> owners{erased.owner};
     if (const ShardId heir = services.calls().shard_of(process); heir != erased.owner) owners.push_back(heir);
     guard(services, reply, {wire::Fixed64{hash64(process)}}, owners, purge_through);
+}
+
+// A misspelt type must not pass for a process that had ended.
+void require_type_of_some_module(const Services& services, std::string_view process) {
+    const std::string_view type = process.substr(0, process.find('/'));
+    const auto may_have_it = [&](const std::string& module) {
+        const schema::Schema* const known = services.catalog.find(hash_of_module(module));
+        return known == nullptr || known->find_process(type) != nullptr;
+    };
+    const schema::Schema* const current = services.catalog.current();
+    if (current != nullptr && std::ranges::none_of(services.map().modules.known, may_have_it))
+        throw Refusal(schema::explain_unknown_process(*current, type), Status::not_found);
 }
 
 void require_guards(const Exchange& exchange) {
@@ -76,6 +92,7 @@ std::vector<LedgerEntry> entries_in(const Exchange& exchange) {
 
 void erase_process(Exchange& exchange) {
     const std::string process = exchange.process();
+    require_type_of_some_module(exchange.services, process);
     const auto on_erased = [&services = exchange.services, reply = exchange.reply,
                             process](const ErasedFromState& erased) {
         switch (erased.outcome) {
@@ -128,7 +145,8 @@ void put_backup_place(Exchange& exchange) {
     const auto place = wire::decode<BackupPlace>(exchange.body);
     if (!place) throw Refusal("the place is malformed");
     if (!services.calls().speaks(since::guarded_erasures)) return exchange.reply.done("unlisted");
-    if (std::ranges::count(services.map().since_11().backup_places, *place) != 0) return exchange.reply.done("listed");
+    const std::vector<BackupPlace>& by_last_use = services.map().since_11().backup_places;
+    if (!by_last_use.empty() && by_last_use.back() == *place) return exchange.reply.done("listed");
     const auto on_result = [reply = exchange.reply](const ChangeResult& result) {
         if (result.kind == ChangeResult::Kind::made) return reply.done("listed");
         reply.problem(result.kind == ChangeResult::Kind::refused ? Status::conflict : Status::service_unavailable,

@@ -1,6 +1,7 @@
 #include "runtime/serve/erasing.hpp"
 
 #include "base/protocol_11.hpp"
+#include "base/protocol_12.hpp"
 #include "base/rare.hpp"
 #include "protocol/bare_commands.hpp"
 #include "runtime/consume/consumers.hpp"
@@ -22,10 +23,14 @@ bool shares_ancestry(const Turn& turn, std::string_view process) {
     return first_shard_at(own, layout.first_count()) == first_shard_at(point_of(process), layout.first_count());
 }
 
+bool has_logged_a_backup(const ShardState& shard) {
+    return shard.was_restored || (shard.hold && shard.protocol >= since::erasures_while_held);
+}
+
 bool may_have_traces_of(const Turn& turn, std::string_view process) {
     const ShardState& shard = turn.shard;
     // A restore logs backlogs and nameless keys in every shard that overlaps the one that they came from.
-    if (shard.was_restored) return true;
+    if (has_logged_a_backup(shard)) return true;
     return shares_ancestry(turn, process) || shard.keys.has_any_of(process);
 }
 
@@ -110,7 +115,7 @@ std::optional<ErasureMark> find_mark(const ShardState& shard, const request::Era
 bool has_carried_out(const Turn& turn, const request::Erase& erase, KeyId once) {
     const ShardState& shard = turn.shard;
     if (!shard.keys.contains(erase.name, once)) return false;
-    if (!shard.was_restored || turn.shard_of(erase.name) == shard.id) return true;
+    if (!has_logged_a_backup(shard) || turn.shard_of(erase.name) == shard.id) return true;
     return find_mark(shard, erase).value_or(ErasureMark{}) != ErasureMark{};
 }
 
@@ -144,6 +149,30 @@ bool owns(const Turn& turn, std::string_view name) {
     return is_process_name(name) && turn.shard_of(name) == turn.shard.id;
 }
 
+// A numbering at zero says who owns the producer before it: its `producer` is the OwnerId. Earlier releases pass over
+// it, so every ledger keeps its format.
+std::vector<ErasedNumbering> with_owners(const Producers& producers, std::span<const ErasedNumbering> erased) {
+    std::vector<ErasedNumbering> listed;
+    for (const ErasedNumbering& each : erased) {
+        listed.push_back(each);
+        if (const OwnerId owner = producers.owner(each.producer); owner != OwnerId::nobody)
+            listed.push_back({.producer = wire::Fixed64{static_cast<std::uint64_t>(owner)}});
+    }
+    return listed;
+}
+
+void put_producers_back(const ShardState& shard, Producers& producers, std::span<const ErasedNumbering> listed) {
+    for (auto each = listed.begin(); each != listed.end(); ++each) {
+        if (each->seq <= producers.numbering(each->producer).seq) continue;
+        const auto next = std::next(each);
+        const OwnerId owner = next != listed.end() && next->seq == 0 ? static_cast<OwnerId>(next->producer)
+                                                                     : producers.owner(each->producer);
+        producers.put_back(*each);
+        if (shard.protocol >= since::owners_in_ledgers && owner != OwnerId::nobody)
+            producers.set_owner(each->producer, owner);
+    }
+}
+
 void put_remains_back(Turn& turn, const Remains& remains, ErasureMark mark) {
     ShardState& shard = turn.shard;
     if (!owns(turn, remains.name)) return;
@@ -151,7 +180,7 @@ void put_remains_back(Turn& turn, const Remains& remains, ErasureMark mark) {
     // Its producers may send the lost inputs again, as a bridge does by itself.
     if (remains.producers.empty()) return;
     Process& process = shard.processes.find_or_add(remains.name);
-    for (const ErasedNumbering& erased : remains.producers) process.producers.put_back(erased);
+    put_producers_back(shard, process.producers, remains.producers);
     shard.processes.tidy(process);
 }
 
@@ -328,11 +357,14 @@ Remains remains_of(ShardState& shard, const request::ReadRemains& read) {
     if (const std::optional<KeptMark> kept = find_kept_mark(shard, {read.name, read.once}))
         remains.key =
             ErasureKey{read.once, kept->made_at, found_it_running(shard, read.name, key_of_erasure(read.once))};
-    if (const Process* const process = shard.processes.find_to_read(read.name))
-        remains.producers = process->producers.erased_numberings();
+    const Process* const process = shard.processes.find_to_read(read.name);
+    if (process == nullptr) return remains;
+    remains.producers = process->producers.erased_numberings();
     // Those that read a log, and so go back by themselves, have the highest numbers.
     std::ranges::stable_sort(remains.producers, std::greater(), &ErasedNumbering::seq);
     remains.producers.resize(std::min(remains.producers.size(), Remains::most_producers));
+    if (shard.protocol >= since::owners_in_ledgers)
+        remains.producers = with_owners(process->producers, remains.producers);
     return remains;
 }
 

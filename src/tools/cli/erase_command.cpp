@@ -4,7 +4,7 @@
 #include <boost/json.hpp>
 #include <thread>
 
-#include "tools/cli/backup/place.hpp"
+#include "tools/cli/backup/known_places.hpp"
 #include "tools/cli/erasures.hpp"
 #include "tools/cli/process_commands.hpp"
 #include "tools/cli/terminal.hpp"

@@ -68,6 +68,13 @@ Session::Session(const SessionOptions& options) : Session(options, cluster_of(op
 Session::Session(SessionOptions options, ClusterFile cluster)
     : options_(std::move(options)), client_(std::move(cluster), timeout()) {}
 
+bool Session::reread_cluster_file() try {
+    client_ = rest::Client(cluster_of(options_), timeout());
+    return true;
+} catch (const std::runtime_error&) {
+    return false;
+}
+
 Duration Session::timeout() const {
     return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(options_.timeout_seconds));
 }

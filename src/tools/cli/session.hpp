@@ -36,6 +36,9 @@ public:
     // time to answer. If the change is only pending, it says so and returns.
     rest::Response change(const rest::Request& request);
 
+    // For a command that outlasts a change of keys, tokens or boxes. False, with no change, if the file cannot be read.
+    bool reread_cluster_file();
+
     // Prints the answer itself with --json, and otherwise the sentence.
     void report(const rest::Response& answer, std::string_view sentence) const;
 

@@ -6,8 +6,8 @@
 
 #include "tools/cli/backup/archive.hpp"
 #include "tools/cli/backup/commands.hpp"
+#include "tools/cli/backup/known_places.hpp"
 #include "tools/cli/backup/live_cut.hpp"
-#include "tools/cli/backup/place.hpp"
 #include "tools/cli/moment.hpp"
 #include "tools/cli/series/series_writer.hpp"
 #include "tools/cli/stores/bucket.hpp"
@@ -32,6 +32,9 @@ public:
         store_clusters_ledger(session_, place_, live.cut().origin);
         erasures_ = live.erasures();
         renew_at_ = steady_now() + renewed_every;
+        if (steady_now() < tell_others_at_) return;
+        tell_others_at_ = renew_at_;
+        tell_backups_of_all(session_);
     } catch (const std::runtime_error& error) {
         remarks.push_back(
             fmt::format("a restore of an earlier cut may bring back what has been erased lately, since "
@@ -44,6 +47,7 @@ private:
     const Place& place_;
     std::vector<std::uint64_t> erasures_;
     Instant renew_at_;
+    Instant tell_others_at_;
 };
 
 AddedCut take_and_store_cut(Session& session, ConnectionPool<rest::Client>& clients, Following following,
@@ -136,7 +140,8 @@ AddedCut back_up_to_bucket(Session& session, const Place& place) {
     });
 }
 
-// A restored cluster may tell the backup that it came from, since the operator then says that it is the successor.
+// A restored cluster may tell the backups of the one that it came from, since the operator then says that it is the
+// successor.
 void store_only_erasures(Session& session, const BackupOptions& options, const Place& place) {
     const std::optional<KnownBackups> known = ask_known_backups(session);
     if (!known) throw std::runtime_error("every box must run 0.7.0 or later for --erasures-only");
@@ -147,7 +152,7 @@ void store_only_erasures(Session& session, const BackupOptions& options, const P
             origin = single->origin;
     }
     if (!origin) throw std::runtime_error(options.place + " holds no backup");
-    if (origin != known->origin && std::ranges::count(known->places, place.address().place, &BackupPlace::place) == 0)
+    if (origin != known->origin && !is_known_place(*known, place.address(), session.timeout()))
         throw AnotherClustersBackup(options.place);
     if (!store_clusters_ledger(session, place, *origin))
         throw std::runtime_error("some box runs a release before 0.7.0");
@@ -194,7 +199,7 @@ public:
 
 private:
     AddedCut add_cut() {
-        AddedCut added = take_and_store_cut(session_, clients_, {every_, owner_}, ledger_, [&](const LiveCut& live) {
+        AddedCut added = take_and_store_cut(session_, *clients_, {every_, owner_}, ledger_, [&](const LiveCut& live) {
             if (origin_ && *origin_ != live.cut().origin) throw AnotherClustersBackup(store_.name());
             return writer_.add(live.cut());
         });
@@ -209,8 +214,14 @@ private:
             throw;
         } catch (const std::runtime_error& error) {
             complain(fmt::format("the last cut is still that of {}: {}", exact_moment_text(latest_), error.what()));
+            if (session_.reread_cluster_file()) clients_ = new_clients();
             return std::nullopt;
         }
+    }
+
+    [[nodiscard]] std::unique_ptr<ConnectionPool<rest::Client>> new_clients() const {
+        // NOLINTNEXTLINE(modernize-make-unique): a pool cannot be moved.
+        return std::unique_ptr<ConnectionPool<rest::Client>>(new auto(clients_of(session_)));
     }
 
     // By the earlier of two clocks, so that one which jumps ahead deletes nothing.
@@ -229,7 +240,7 @@ private:
     const std::chrono::seconds keep_;
     const CutOwner owner_ = static_cast<CutOwner>(hash64(host_name() + ' ' + store_.name()));
     std::optional<std::uint64_t> origin_;  // Of a single backup in the same folder.
-    ConnectionPool<rest::Client> clients_ = clients_of(session_);
+    std::unique_ptr<ConnectionPool<rest::Client>> clients_ = new_clients();
     SeriesWriter writer_;
     std::atomic<WallTime> latest_;
 };

@@ -4,7 +4,6 @@
 
 #include "cluster/map/map.hpp"
 #include "tools/cli/backup/stored_ledger.hpp"
-#include "tools/cli/session.hpp"
 #include "tools/cli/stores/encryption.hpp"
 
 namespace tandem::cli {
@@ -25,6 +24,11 @@ public:
     void add_to_ledger(std::uint64_t origin, const Ledger& piece) const;
     void update_ledger(std::uint64_t origin, const Ledger& whole) const;
 
+    // The other places that its clusters knew when they last wrote here. A cluster lists only its latest, and a
+    // restored one only its source, so these lead on to the rest. A damaged list counts as empty.
+    [[nodiscard]] std::vector<BackupPlace> other_places() const;
+    void keep_other_places(std::uint64_t origin, const std::vector<BackupPlace>& places) const;
+
 private:
     void write_ledgers(std::uint64_t origin, const std::function<void(const StoredLedger&)>& write) const;
 
@@ -33,26 +37,5 @@ private:
     std::unique_ptr<ObjectStore> store_;
     std::unique_ptr<ObjectStore> beside_key_;  // May be null.
 };
-
-// What a cluster knows of its backups.
-struct KnownBackups {
-    std::uint64_t origin = 0;
-    WallTime now;
-    std::vector<BackupPlace> places;
-};
-
-// Empty if the box that answers runs a release before 0.7.0.
-std::optional<KnownBackups> ask_known_backups(Session& session);
-// Has the cluster list the place, so that `tandem erase` tells it of later erasures, or says that it could not.
-void list_in_cluster(Session& session, const Place& place);
-// Brings the place's ledger for the backups of that origin up to date. False if the box is too old to tell.
-bool store_clusters_ledger(Session& session, const Place& place, std::uint64_t origin);
-
-struct ToldBackups {
-    std::vector<std::string> told;
-    std::vector<std::string> untold;
-};
-// Adds the process's erasures to the ledger of each listed place that this machine can reach.
-ToldBackups tell_backups_of(Session& session, const std::string& erased_process);
 
 }  // namespace tandem::cli

@@ -85,7 +85,7 @@ void load_cut(Session& session, const Place& place, const Cut& cut) {
     require_protocol_for(cut, static_cast<Protocol>(count_at(session.status(), "protocol")));
     RestoredErasures erasures(session, place, cut);
     const std::string path = fmt::format("/v1/restores/{}", cut.id);
-    const json::value begun = session.change({"POST", path}).json();
+    const json::value begun = session.change({"POST", path, "", {{"Tandem-Obeys-Ledger", "true"}}}).json();
     const auto shards = static_cast<std::uint32_t>(count_at(begun, "shards"));
     const Layout layout = rest::layout_from(shards, begun.at("splits"));
     if (field(begun, "has_parts") != true) {

@@ -5,6 +5,7 @@
 #include <boost/json.hpp>
 
 #include "base/protocol_11.hpp"
+#include "tools/cli/backup/known_places.hpp"
 #include "tools/cli/erasures.hpp"
 #include "tools/cli/moment.hpp"
 #include "tools/cli/terminal.hpp"
@@ -55,14 +56,17 @@ void RestoredErasures::apply(const std::string& path) {
     } catch (const std::runtime_error& error) {
         complain(fmt::format("`tandem erase` will not name this backup: {}", error.what()));
     }
-    if (ledger_) {
-        if (ledger_->entries.empty()) return;
-        post_in_pages(session_, path + "/erasures", maybe_later_,
-                      [&](const boost::json::value& answer) { were_running_ += count_at(answer, "were_running"); });
+    // An earlier run may have been followed by erasures, and then by the loss of a shard, which has its part anew.
+    const std::vector<LedgerEntry> own = fetch_erasures(session_);
+    std::ranges::copy_if(own, std::back_inserter(maybe_later_),
+                         [](const LedgerEntry& entry) { return entry.remains.key.has_value(); });
+    post_in_pages(session_, path + "/erasures", maybe_later_,
+                  [&](const boost::json::value& answer) { were_running_ += count_at(answer, "were_running"); });
+    if (ledger_)
         post_in_pages(session_, path + "/ledger", ledger_->entries, [](const boost::json::value& /*saved*/) {});
-    } else if (field(post(session_, path + "/erasures?find=1", {}), "found") != true) {
-        return;
-    }
+    const bool has_erasures =
+        ledger_ ? !ledger_->entries.empty() : field(post(session_, path + "/erasures?find=1", {}), "found") == true;
+    if (!has_erasures && own.empty()) return;
     purge_ = count_at(session_.change({"POST", path + "/purge"}).json(), "erasure");
 }
 

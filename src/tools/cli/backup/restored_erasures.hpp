@@ -3,6 +3,7 @@
 
 #include "tools/cli/backup/cut.hpp"
 #include "tools/cli/backup/place.hpp"
+#include "tools/cli/session.hpp"
 
 namespace tandem::cli {
 

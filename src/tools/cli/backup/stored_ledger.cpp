@@ -29,6 +29,11 @@ void Ledger::merge(Ledger other) {
     std::ranges::move(other.entries, std::back_inserter(entries));
 }
 
+bool Ledger::lacks_any_of(Ledger other) const {
+    drop_repeats(other.entries, entries);
+    return !other.entries.empty();
+}
+
 std::vector<std::string> StoredLedger::list() const {
     std::vector<std::string> keys;
     for (const ObjectStore::Entry& entry : store_.list(folder_of_ledgers, fmt::format("{:016x}-", origin_))) {

@@ -18,6 +18,7 @@ struct Ledger {
     std::vector<LedgerEntry> entries;
 
     void merge(Ledger other);
+    [[nodiscard]] bool lacks_any_of(Ledger other) const;
 };
 
 class StoredLedger {
