@@ -70,7 +70,7 @@ Deleting the guesses first left such a handler with no check at all, so it lost 
 | **One check, when the handler ends** | Chosen. It is `runtime/stored_copies.ts` |
 
 The journal of 0.6.1 already has the way to each object that a call stored, and the place of its copy. The process parks if the object has changed since, and no copy in that place equals it. Two patterns of the old manual pass. One makes the same change inside `ctx.state`, and the other fills one object afresh for each entry.
-Where it cannot tell, it parks, so it stops some sound programs that 0.6.1 let through. If the place has no copy, it searches up to 3,000 of the process's objects for one that was moved. A module of 0.6.0 recorded no ways, so what that stored is not checked, as it was not in 0.6.1.
+Where it cannot tell, it parks, so it stops some sound programs that 0.6.1 let through. If the place has no copy, it searches up to 3,000 of the process's objects for one that was moved. A module of 0.6.0 recorded no ways, so [any object that its call could reach counts as stored](bugs/values-with-two-homes.md).
 
 ## What is left
 

@@ -12,7 +12,7 @@
 | A deploy replaced a handler by a receive, and its timers vanished | The description listed a received type as any other | A remark names each type that is only received, and the gateway asks for `--drop`. The node [logs the refusal](silent-refusals.md) too |
 | A cancellation ended `Promise.all` while one branch's `finally` awaited a receive | The handler's end ended all its receives | A receive that begins after a cancellation is not ended by the handler or by a race that began before it. One that a race takes from a variable still is, for nothing may await it any more |
 | A function on a `Flow<Job>` waited for a message that `Repair` did not accept | The compiler went by the class's name, and TypeScript by its fields | It goes by assignability, unless the call is on a handler's own context. A receive that still slips through parks, and says why |
-| After a deploy, a receive of 0.7.0 would have lost its turn to every later one | Its turn is a time, and theirs are numbers of timers | Times come first. This one was only read |
+| After a deploy or a rollback, a receive lost its turn to later ones. A model testing upgrades found it before any release had it | A module of 0.7.0 writes a time, and later ones wrote the number of a timer in its place | A journal has both, and the numbers count only between two that have them. We first told them apart by their size, but a process's numbers begin at a random one |
 
 ## The hand-over
 

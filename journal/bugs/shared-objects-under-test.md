@@ -46,9 +46,9 @@ The six events of `tandem-event-costs` cost what they did, within the noise of a
 
 - A handler that 0.6.1 began has only the digest of the nearest parts.
 - A closure's variable or a `#private` field is not hashed again within one event if it lies beyond the nearest parts, in an object that has not changed.
-- A deploy can add a write to a handler's own object that the process took and dropped again within one event. To see that, the journal would need the way to every object that any `ctx.state` can reach, and each replay would follow them all.
+- A deploy can add a write to a handler's own object that the process took and dropped again within one event, if the `ctx.state` that stored it also took it out of the handler's own list. [Other such objects are guarded](values-with-two-homes.md).
 - An object that only waiting handlers still have is checked for enums and choices, but not for other changes of its type, such as `Int` to `bigint`.
 - An enum that no state, message or table names is not guarded in an undeclared field.
 - The check of what was put into a handler's objects goes by the fields that its `ctx.state` calls name. It can refuse a harmless deploy, and it misses an object that another event has moved to a field that they do not name.
 
-**Tests.** `tests/typescript/shared_pasts.test.ts`, and new cases in `objects.test.ts` and `steering.test.ts`. `KnownBugUnseenPast.*` shows the added write. The other gaps were read in the code.
+**Tests.** `tests/typescript/shared_pasts.test.ts`, and new cases in `objects.test.ts` and `steering.test.ts`. The gaps that are left were read in the code.

@@ -8,7 +8,7 @@
 #include <map>
 #include <unordered_map>
 
-#include "script/engine.hpp"
+#include "script/constant_search.hpp"
 
 namespace tandem::script {
 
@@ -17,9 +17,8 @@ public:
     // Copies that may each be one of several constants, with the name that is gone.
     using Unsure = std::vector<std::pair<Value, std::string>>;
 
-    // Each object is named by the shortest way to it, such as "tariffs.night". The array has each variable's name, and
-    // then its value.
-    void add_all(const Engine& engine, Value variables);
+    // The arguments are those of `find_constants`.
+    void add_all(const Engine& engine, Value variables, Value roots, const IsOfPackage& is_of_package);
 
     // Null if it is none.
     [[nodiscard]] const std::string* label_of(Value object) const {
@@ -39,7 +38,7 @@ public:
     Value original_of(const Engine& engine, std::string_view label, Value copy, Unsure& unsure) const;
 
 private:
-    void name_all(const Engine& engine, Value variables);
+    void note_aliases(const Engine& engine, Value variables);
     std::uint64_t work_out_hash(const Engine& engine, Value value, std::size_t depth);
 
     std::map<std::string, Value> objects_;

@@ -259,6 +259,27 @@ Value make_view(const Engine& engine, std::uint32_t kind, Value base, std::size_
     return Engine::checked(engine(tandem_engine_new_view, kind, base, offset, length));
 }
 
+Value details_of_match(const Engine& engine, Value data) {
+    if (engine.kind_of(data) != engine_array || engine(tandem_engine_is_bare, data) != 0) return undefined;
+    const Value input = engine.get(data, "input");
+    if (input == undefined) return undefined;
+    const Value details = engine(tandem_engine_new_object, undefined);
+    for (const std::string_view name : {"index", "input", "groups", "indices"}) {
+        const Value value = engine.get(data, name);
+        if (value != undefined || name == "groups") engine(tandem_engine_define, details, engine.name(name), value);
+    }
+    return details;
+}
+
+void add_details_of_match(const Engine& engine, Value details, Value array) {
+    const std::uint32_t traits = engine(tandem_engine_traits_of, array);
+    engine(tandem_engine_set_traits, array, 0);
+    const std::vector<Value> parts = Contents(engine, details).parts;
+    for (std::size_t place = 0; place + 1 < parts.size(); place += 2)
+        engine(tandem_engine_define, array, static_cast<EngineName>(parts[place]), engine.keep(parts[place + 1]));
+    engine(tandem_engine_set_traits, array, traits);
+}
+
 bool is_blank(const Engine& engine, Value value, std::size_t depth) {
     const std::uint32_t kind = engine.kind_of(value);
     if (kind == engine_number) return engine.number_of(value) == 0;

@@ -74,4 +74,9 @@ bool is_blank(const Engine& engine, Value value, std::size_t depth = 32);
 // Throws Trap unless `make_empty` and `fill` can make its like. The sentence begins with `what`.
 void require_plain(const Engine& engine, Value object, std::string_view what);
 
+// A pattern's match is an array with further properties, which its Contents lack. This puts them into a new object, and
+// is undefined for any other data.
+Value details_of_match(const Engine& engine, Value data);
+void add_details_of_match(const Engine& engine, Value details, Value array);
+
 }  // namespace tandem::script

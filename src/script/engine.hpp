@@ -2,6 +2,7 @@
 // released costs only room, until the memory is rewound.
 #pragma once
 
+#include <cstring>
 #include <string>
 
 #include "script/machine.hpp"
@@ -116,6 +117,13 @@ public:
     [[nodiscard]] Value keep(Value value) const { return (*this)(tandem_engine_keep, value); }
     void release(Value value) const {
         if (static_cast<std::int64_t>(value) < 0) (*this)(tandem_engine_release, value);  // Others count no references.
+    }
+
+    // QuickJS keeps the count at the start of an object.
+    [[nodiscard]] std::uint32_t references_to(Value object) const {
+        std::uint32_t count = 0;
+        std::memcpy(&count, machine_.read(static_cast<EngineAddress>(object), sizeof count).data(), sizeof count);
+        return count;
     }
 
     // From a size and an address, as some exports return them.

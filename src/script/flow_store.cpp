@@ -56,11 +56,15 @@ std::optional<std::int64_t> find_number(std::string_view json, std::string_view 
     return number;
 }
 
-// A turn is the number of the receive's timer. A module of 0.7.0 wrote the time, and its receives began earlier.
-std::pair<bool, std::int64_t> order_of_turn(std::int64_t turn) {
-    constexpr std::int64_t earliest_time_ms = 1'000'000'000'000;
-    return {turn < earliest_time_ms, turn};
-}
+struct Turn {
+    std::int64_t time_ms = 0;
+    std::optional<std::int64_t> timer;  // A process numbers its timers in order. A module of 0.7.0 wrote only the time.
+
+    [[nodiscard]] bool is_before(const Turn& other) const {
+        if (timer && other.timer) return *timer < *other.timer;
+        return time_ms != other.time_ms ? time_ms < other.time_ms : other.timer.has_value();
+    }
+};
 
 }  // namespace
 
@@ -71,13 +75,17 @@ bool FlowStore::is_handler_or_kept(std::int64_t key) {
 std::optional<std::int64_t> FlowStore::find_receiver(std::string_view message) const {
     constexpr std::string_view start = R"({"receives":{)";
     std::optional<std::int64_t> receiver;
-    std::int64_t earliest = 0;
+    Turn earliest;
+    const std::string timer_of_message = std::string(message) + " timer";
     for (const auto& [key, saved] : std::ranges::subrange(from(key_of_hand_over + 1), entries_.end())) {
         const std::string_view journal = open_entry(saved).journal;
         if (!journal.starts_with(start)) continue;
-        const auto turn = find_number(journal.substr(start.size(), journal.find('}') - start.size()), message);
-        if (!turn || (receiver && order_of_turn(*turn) >= order_of_turn(earliest))) continue;
-        earliest = *turn;
+        const std::string_view receives = journal.substr(start.size(), journal.find('}') - start.size());
+        const std::optional<std::int64_t> time_ms = find_number(receives, message);
+        if (!time_ms) continue;
+        const Turn turn{*time_ms, find_number(receives, timer_of_message)};
+        if (receiver && !turn.is_before(earliest)) continue;
+        earliest = turn;
         receiver = key.number;
     }
     return receiver;

@@ -322,7 +322,8 @@ void Layout::require_same_enumerators(NoteStore notes) const {
     std::vector<std::string> lost = earlier[""].orders.at(0);
     std::erase_if(lost, [&](const std::string& member) { return std::ranges::count(enumerators_, member) != 0; });
     // An undeclared field may have come from a message or a table. Their enums may go, but not change.
-    for (const std::string& member : earlier[""].orders.at(1)) {
+    earlier[""].orders.resize(2);  // A module of 0.7.0 listed only the state's.
+    for (const std::string& member : earlier[""].orders[1]) {
         const std::string its_enum = member.substr(0, member.find('.') + 1);
         const auto is_of_it = [&](const std::string& each) { return each.starts_with(its_enum); };
         if (std::ranges::any_of(all_enumerators_, is_of_it) && !std::ranges::binary_search(all_enumerators_, member))

@@ -219,7 +219,7 @@ Value Objects::meet(Notes::Cursor::Noted noted, TypeId type, Value fresh) {
     if (known.type) {
         if (const auto doubts = doubts_.find(noted.id); doubts != doubts_.end())
             check_doubts(doubts->second, known.object, type, fresh);
-        add_new_fields(known.object, type, fresh);
+        add_new_fields(known, type, fresh);
     } else {
         fill(engine_, known.object, Contents(engine_, fresh));
         known = {known.object, type};
@@ -238,14 +238,20 @@ void Objects::add_untyped_fields(const Extra& extra, Value object) {
 }
 
 // The object lies in places of two types, and a deploy may have added a field to only one of them.
-void Objects::add_new_fields(Value object, TypeId type, Value fresh) {
+// One that it had when it was loaded is not new: the script has deleted it since.
+void Objects::add_new_fields(const Known& known, TypeId type, Value fresh) {
+    const Value object = known.object;
+    const auto had = [&](EngineName name) {
+        return known.watched &&
+               std::ranges::count(watched_[*known.watched].contents.parts, tagged(engine_tag_name, name)) != 0;
+    };
     const Shapes& shapes = program_.shapes;
     Edit edit{.traits = engine_(tandem_engine_traits_of, object)};
     for (std::size_t place = 0; place < shapes.field_names[type].size(); ++place) {
         const EngineName name = shapes.field_names[type][place];
         const Shape& field = shapes[shapes[type].type.parts[place].type];
         const bool may_be_absent = field.type.kind == Kind::optional && field.form != Form::null;
-        if (!may_be_absent && engine_.get(object, name) == undefined)
+        if (!may_be_absent && engine_.get(object, name) == undefined && !had(name))
             edit.added.insert(edit.added.end(), {tagged(engine_tag_name, name), engine_.get(fresh, name)});
     }
     if (!edit.added.empty()) std::ignore = apply(engine_, edit, object);
@@ -342,6 +348,7 @@ void Objects::follow_loops(ObjectId id) {
 }
 
 void Objects::watch(ObjectId id) {
+    known_.at(id).watched = watched_.size();
     for (std::vector<Value> left{known_.at(id).object}; !left.empty();) {
         const Value object = left.back();
         left.pop_back();

@@ -88,6 +88,7 @@ private:
         Value object;
         std::optional<TypeId> type;  // Of the copy that has filled it. An untyped copy gives way to any typed one.
         bool is_empty = false;       // No copy has filled it.
+        std::optional<std::size_t> watched;  // Its place in `watched_`.
     };
     // For each undeclared field that may be stale: whether another copy of its object lacks it.
     using Doubts = std::map<Value, bool>;
@@ -111,7 +112,7 @@ private:
     const Unit* load(const std::string& name);
     Known& know(ObjectId id, const Known& known);
     void add_untyped_fields(const Extra& extra, Value object);
-    void add_new_fields(Value object, TypeId type, Value fresh);
+    void add_new_fields(const Known& known, TypeId type, Value fresh);
     void doubt(ObjectId id, TypeId type, Value object);
     void check_doubts(Doubts& doubts, Value object, TypeId type, Value fresh);
     [[nodiscard]] std::set<TypeId> types_in(std::string_view unit, ObjectId id) const;

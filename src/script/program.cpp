@@ -60,7 +60,11 @@ void load(Program& program, Machine& machine) {
             const File* const file = program.file_at(line);
             return file != nullptr && file->is_scratch;
         });
-        program.constants.add_all(engine, engine.get(program.runtime, "variables"));
+        program.constants.add_all(engine, engine.get(program.runtime, "variables"),
+                                  engine.get(program.runtime, "roots"), [&](std::uint32_t line) {
+                                      const File* const file = program.file_at(line);
+                                      return file != nullptr && !file->package.empty();
+                                  });
     });
     // A constructor runs once for all of its class's processes, so it must not count them either.
     loading.run("a constructor", [&] {

@@ -12,14 +12,10 @@ constexpr std::size_t fuel_for_a_node = 30;
 // These come before a kind.
 constexpr std::uint32_t mark_of_a_view = 127;
 constexpr std::uint32_t mark_of_a_table = 126;
+constexpr std::uint32_t mark_of_a_match = 125;
 constexpr std::string_view unnamed_object =
     "ctx.state shares an object that it can reach only through an iterator, a bound function, a promise or the like, "
     "so a replay could not find it again. Keep it in a variable";
-
-constexpr std::string_view unseen_buffer =
-    "ctx.state makes a typed array over a buffer of its handler's, so a replay could not give them the same bytes. "
-    "Make "
-    "the array outside ctx.state, or keep a copy from slice";
 
 [[noreturn]] void stray() {
     throw std::invalid_argument("it no longer has the objects that it shares with the process");
@@ -87,16 +83,20 @@ Value Sharing::replay(std::string_view exchange, Value use, bool is_rehearsal) {
     ItemReader in(engine_, program_.to_bigint, exchange, numbered_);
     follow_ways(in, use);
     std::vector<Value> of_tables;
+    std::vector<std::pair<Value, std::size_t>> matches;
     for (std::size_t left = in.number(); left > 0; --left) {
         const auto first = static_cast<std::uint32_t>(in.number());
-        const auto kind = first == mark_of_a_table ? static_cast<std::uint32_t>(in.number()) : first;
-        numbered_.push_back(make_again(in, kind, is_rehearsal));
+        const std::size_t details = first == mark_of_a_match ? in.number() : 0;
+        const bool is_marked = first == mark_of_a_table || first == mark_of_a_match;
+        numbered_.push_back(make_again(in, is_marked ? static_cast<std::uint32_t>(in.number()) : first, is_rehearsal));
         if (first == mark_of_a_table) of_tables.push_back(numbered_.back());
+        if (first == mark_of_a_match) matches.emplace_back(numbered_.back(), details);
     }
     for (std::size_t left = in.number(); left > 0; --left) {
         const Value object = in.object();
         if (!apply(engine_, in.edit(), object)) stray();
     }
+    for (const auto& [match, details] : matches) add_details_of_match(engine_, numbered_.at(details), match);
     for (const Value object : of_tables) of_tables_.add(engine_, object);
     return engine_.keep(in.item());
 }
@@ -210,68 +210,6 @@ Value Sharing::merge_added(const Objects& objects, Node& holder, Value key, Valu
     return own;
 }
 
-// A replay makes each typed array that the process has handed over with bytes of its own, unless it is told that the
-// array lies within another. And the handler must hold each stored array that its writes can reach.
-void Sharing::link_views(const Objects& objects) {
-    struct Array {
-        Span span;
-        bool is_new;  // No replay has it yet.
-        Value object;
-    };
-    std::vector<Array> arrays;
-    for (const Node& node : nodes_) {
-        if (node.contents.kind >= engine_typed_array)
-            arrays.push_back({span_of(engine_, node.object), node.made_in.has_value(), node.object});
-    }
-    if (arrays.empty() && walked_.empty()) return;
-    for (const Value stored : objects.typed_arrays()) {
-        if (find_node(stored) == nullptr) arrays.push_back({span_of(engine_, stored), true, stored});
-    }
-    std::ranges::stable_sort(
-        arrays, {}, [](const Array& each) { return std::tuple(each.span.start, ~each.span.size, each.is_new); });
-    for (const Array* base = nullptr; const Array& each : arrays) {
-        if (each.span.size == 0) continue;
-        if (base == nullptr || each.span.end() > base->span.end()) {
-            base = &each;
-            if (each.is_new) require_own_buffer(each.object);
-        } else if (!each.is_new && find_node(base->object) == nullptr) {
-            throw Trap(std::string(unseen_buffer));
-        } else if (each.is_new && (find_node(each.object) != nullptr || find_node(base->object) != nullptr)) {
-            link_view(each.object, base->object);
-        }
-    }
-}
-
-// A replay gives it bytes of its own, which the handler's DataView or ArrayBuffer would not reach.
-void Sharing::require_own_buffer(Value array) const {
-    const auto walked = walked_.empty() ? walked_.end() : walked_.find(engine_.get(array, "buffer"));
-    if (walked == walked_.end()) return;
-    const Node* const node = find_node(array);
-    if (node == nullptr || walked->second <= node->made_in) throw Trap(std::string(unseen_buffer));
-}
-
-void Sharing::link_view(Value view, Value base) {
-    const auto node_for = [&](Value array) -> Node& {
-        if (Node* const known = find_node(array)) return *known;
-        // It needs no edit. The handler cannot see it, and gets its bytes when it resumes.
-        Node& node = add_node(array);
-        node.is_unseen = true;
-        node.made_in = exchanges_.size() - 1;
-        exchanges_.back().made.push_back(&node);
-        return node;
-    };
-    Node& part = node_for(view);
-    Node& whole = node_for(base);
-    part.base = &whole;
-    part.is_needed = whole.is_needed = true;
-    if (!whole.made_in || !part.made_in || whole.made_in < part.made_in) return;
-    std::erase(exchanges_[*whole.made_in].made, &whole);
-    whole.made_in = part.made_in;
-    whole.is_unseen = true;
-    std::vector<Node*>& made = exchanges_[*part.made_in].made;
-    made.insert(made.begin(), &whole);
-}
-
 // Notes the way to each object that the function can reach, or that the handler has put into one that has a node.
 void Sharing::look(Value use) {
     exchanges_.emplace_back();
@@ -346,17 +284,21 @@ Watch Sharing::begin_call(Value use) {
 
 Value Sharing::digest(Value use, bool is_rehearsal) {
     Digest digest(program_, engine_);
-    if (!digest.add_nearest_parts(use)) return digest.to_value();
-    if (is_rehearsal) {
+    const bool is_partial = digest.add_nearest_parts(use);
+    if (is_partial && is_rehearsal) {
         engine_.at_a_discount([&] { digest.add_all_parts(use, hashed_, hashed_.list()); });
-    } else {
+    } else if (is_partial) {
         digest.add_all_parts(use, hashed_, std::exchange(touched_, {}));
     }
+    for (Node& node : nodes_) node.references = engine_.references_to(node.object);  // The function runs next.
     return digest.to_value();
 }
 
 void Sharing::end_call(Value process) {
     process_ = process;
+    for (Node& node : nodes_) {
+        if (engine_.references_to(node.object) > node.references) taken_.emplace_back(&node, exchanges_.size());
+    }
     record_changes(/*has_watched_opaque=*/true);
 }
 
@@ -406,6 +348,24 @@ void Sharing::share(std::vector<Value> values) {
         empty.bytes.resize(node.contents.bytes.size());
         exchange.edits.emplace_back(&node, edit_between(engine_, empty, node.contents));
         values.insert(values.end(), node.contents.parts.rbegin(), node.contents.parts.rend());
+        node.details = details_of_match(engine_, value);
+        values.push_back(node.details);
+    }
+}
+
+// The process may have had these while a later call ran, and dropped them since. A deploy must add no write to them.
+void Sharing::need_briefly_taken() {
+    std::vector<Node*> left;
+    for (const auto& [node, exchanges] : taken_) {
+        if (exchanges + 1 < exchanges_.size()) left.push_back(node);
+    }
+    for (std::unordered_set<Node*> seen; !left.empty();) {
+        Node* const node = left.back();
+        left.pop_back();
+        if (node == nullptr || node->is_held || node->contents.kind == engine_other || !seen.insert(node).second)
+            continue;
+        node->is_needed = true;
+        for (const Value part : node->contents.parts) left.push_back(find_node(part));
     }
 }
 
@@ -425,6 +385,7 @@ std::vector<std::pair<std::uint32_t, Value>> Sharing::number_nodes(const Objects
     for (std::size_t next = 0; next < held.size(); ++next) {
         for (const Value part : held[next]->contents.parts) hold(find_node(part));
     }
+    need_briefly_taken();
     for (Node& node : nodes_ | std::views::reverse) {
         if (node.is_needed && node.holder != nullptr) node.holder->is_needed = true;
     }
@@ -454,6 +415,10 @@ std::string Sharing::encode(const Exchange& exchange) const {
     out.number(exchange.made.size());
     for (const Node* const node : exchange.made) {
         if (of_tables_.contains(node->object)) out.number(mark_of_a_table);
+        if (node->details != undefined) {
+            out.number(mark_of_a_match);
+            out.number(find_node(node->details)->number.value());
+        }
         if (node->base != nullptr) {
             out.number(mark_of_a_view);
             out.number(node->base->number.value());

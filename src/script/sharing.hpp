@@ -55,7 +55,9 @@ private:
         std::optional<std::uint32_t> number;
         std::optional<std::size_t> made_in;  // The exchange of this event by which the process has handed it over.
         Node* base = nullptr;                // Of a typed array that is a view of that one.
+        Value details = undefined;           // Of a pattern's match, as `details_of_match` gives them.
         std::size_t watched_in = 0;          // The count of exchanges when a Watch last took it.
+        std::uint32_t references = 0;        // As the latest call's function began.
         bool is_opaque = false;              // It holds more than its contents,
         bool hides_objects = false;          // and that may change: variables, or #private fields.
         bool is_constant = false;
@@ -85,6 +87,7 @@ private:
     void require_own_buffer(Value array) const;
     void record_changes(bool has_watched_opaque);
     void share(std::vector<Value> values);
+    void need_briefly_taken();
     std::vector<std::pair<std::uint32_t, Value>> number_nodes(const Objects& objects);
     [[nodiscard]] std::string encode(const Exchange& exchange) const;
     Value make_again(ItemReader& in, std::uint32_t kind, bool is_rehearsal);
@@ -101,6 +104,9 @@ private:
     std::unordered_set<Value> unnamed_;  // The engine's own walk has found these, and no way that a replay can follow.
     std::unordered_map<Value, std::size_t> walked_;  // Each that a Watch has taken, with the first such exchange.
     std::vector<Exchange> exchanges_;
+    // Each that has gained a reference in a call, with the count of exchanges then. Only a survey could tell whose it
+    // is.
+    std::vector<std::pair<Node*, std::size_t>> taken_;
     Hashed hashed_;
     std::vector<Value> touched_;  // The objects that have changed since those were last compared.
     Value process_ = undefined;

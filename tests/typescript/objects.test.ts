@@ -1,10 +1,8 @@
 // A process and its waiting handlers have the very same objects, as in Node. generated.test.ts tries random programs.
 import assert from "node:assert/strict";
-import { readFileSync, writeFileSync } from "node:fs";
 import { describe, test } from "node:test";
-import { loadInNode } from "./in_node.js";
-import { build, deployWhileWaiting, process, withCluster, withModule, withTypes } from "./programs.js";
-import type { Cluster } from "./support.js";
+import { answerOfNode, build, deployWhileWaiting, process, withCluster, withModule } from "./programs.js";
+import { patchModule, type Cluster, type Edit } from "./support.js";
 
 const inbox = "inbox = new Store<string, Parcel>();";
 const keep = `ctx.state((p) => { p.inbox.set("x", parcel); })`;
@@ -204,19 +202,6 @@ const parking: Record<string, [program: string, why: RegExp]> = {
     ],
 };
 
-async function answerOfNode(program: string): Promise<unknown> {
-    const P = loadInNode(withTypes(program), "P");
-    const p = new P();
-    const ctx = {
-        self: () => "p/1",
-        emit: () => undefined,
-        sleep: () => Promise.resolve(),
-        ask: () => Promise.resolve().then(() => p.onMeddle?.(ctx, {})),
-        state: (use: (it: object) => unknown) => use(p),
-    };
-    return await P.onGo?.(ctx, {});
-}
-
 async function textsAfterTheWait(cluster: Cluster): Promise<string[]> {
     await cluster.runFor(65_000);
     assert.equal(await cluster.whyParked("p/1"), null);
@@ -230,13 +215,12 @@ async function whyParkedAfterTheWait(cluster: Cluster): Promise<string> {
 }
 
 /** Its handlers begin as those of 0.6.1 did, with no `endings` in their journals. */
-async function buildWithCopies(program: string): Promise<string> {
-    const module = await build(program);
-    const bytes = readFileSync(module, "latin1");
-    assert.ok(bytes.includes("endings: []"));
-    writeFileSync(module, bytes.replace("endings: []", "unnamed: []"), "latin1");
-    return module;
-}
+const buildWithCopies = async (program: string, ...more: Edit[]): Promise<string> =>
+    patchModule(await build(program), ["endings: []", "unnamed: []"], ...more);
+
+/** And as those of 0.6.0 did, whose journals do not say what `ctx.state` has used or stored. */
+const buildAs060 = (program: string): Promise<string> =>
+    buildWithCopies(program, ["call.aliases = ", "call.unnamed = "], ["call.given = ", "call.taken = "]);
 
 await describe("objects", { concurrency: 3 }, () => {
     for (const [what, program] of Object.entries(asInNode)) {
@@ -353,6 +337,23 @@ await describe("objects", { concurrency: 3 }, () => {
             });
         });
     }
+
+    test("park a handler of 0.6.0 that changes one which it has stored, but not one that it has only shown", async () => {
+        const program = (again: string): string =>
+            process(
+                `${inbox} price = 0;`,
+                `${keep}; ctx.state((p) => { p.price = ticket.price; }); await ctx.sleep(60_000);
+                ticket.price++; parcel.stage = "gone"; ${again}`,
+            );
+        await withModule(await buildAs060(program("")), async (cluster) => {
+            await deployWhileWaiting(cluster, program(""));
+            assert.match(await whyParkedAfterTheWait(cluster), /put it into the process, which has only a copy/);
+            await cluster.deploy(await build(program(keep)));
+            await cluster.resume("p/1");
+            assert.deepEqual(await textsAfterTheWait(cluster), ["right"]);
+            assert.match(JSON.stringify(await cluster.state("p/1")), /gone/);
+        });
+    });
 
     test("let a handler with copies fill one afresh for each entry", async () => {
         const body = `for (let n = 0; n < 3; n++, ticket.price++) { ctx.state((p) => { p.sold.push(ticket); }); await ctx.sleep(20_000); }

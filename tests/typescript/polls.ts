@@ -12,8 +12,10 @@ export const buildPoll = (body: string): Promise<string> =>
             }
         }`);
 
-export async function startPoll(body: string): Promise<Cluster> {
-    const cluster = await TestCluster.start(await buildPoll(body));
+export const startPoll = async (body: string): Promise<Cluster> => openPoll(await buildPoll(body));
+
+export async function openPoll(module: string): Promise<Cluster> {
+    const cluster = await TestCluster.start(module);
     await cluster.submit("poll/1", "Open");
     await cluster.runFor(1000);
     return cluster;

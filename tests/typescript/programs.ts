@@ -1,4 +1,5 @@
 // Small programs of one class, each of which is a module of its own.
+import { loadInNode } from "./in_node.js";
 import { buildText, TestCluster, type Cluster } from "./support.js";
 
 export const withTypes = (
@@ -24,6 +25,19 @@ export const process = (members: string, body: string, meddling = ""): string =>
         return { text };
     }
 }`;
+
+export async function answerOfNode(program: string): Promise<unknown> {
+    const P = loadInNode(withTypes(program), "P");
+    const p = new P();
+    const ctx = {
+        self: () => "p/1",
+        emit: () => undefined,
+        sleep: () => Promise.resolve(),
+        ask: () => Promise.resolve().then(() => p.onMeddle?.(ctx, {})),
+        state: (use: (it: object) => unknown) => use(p),
+    };
+    return await P.onGo?.(ctx, {});
+}
 
 export async function withModule(module: string, use: (cluster: Cluster) => Promise<void>): Promise<void> {
     const cluster = await TestCluster.start(module, { boxes: 3 });

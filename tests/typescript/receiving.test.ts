@@ -1,8 +1,8 @@
 // Each message that a process accepts is received, or kept, or refused where someone sees it.
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import { buildPoll, closePoll, startPoll } from "./polls.js";
-import { buildText, killPrimaryOf, TestCluster, type Cluster } from "./support.js";
+import { buildPoll, closePoll, openPoll, startPoll } from "./polls.js";
+import { buildText, killPrimaryOf, patchModule, TestCluster, type Cluster } from "./support.js";
 
 await describe("a kept message", { concurrency: 3 }, () => {
     const linesOf = async (cluster: Cluster): Promise<string> => (await cluster.logs("poll/1")).join("\n");
@@ -160,4 +160,27 @@ test("a deploy passes though ctx.state has looked at a signal whose wait failed 
     await cluster.deploy(await buildPoll(`${body} note();`));
     await cluster.submit("poll/1", "No", { by: "a" });
     assert.deepEqual(await closePoll(cluster), ["false", "none", "a", "none"]);
+});
+
+await describe("a handler that a module of 0.7.0 began", { concurrency: 3 }, () => {
+    test("keeps its turn", async () => {
+        const body = `const by = String(ctx.now()); await ctx.receive<Yes>(Infinity); note({ by });`;
+        const cluster = await openPoll(patchModule(await buildPoll(body), ["} timer`]", "} other`]"]));
+        await cluster.deploy(await buildPoll(body));
+        await cluster.submit("poll/1", "Open");
+        await cluster.runFor(1000);
+        for (let n = 0; n < 2; n++) await cluster.submit("poll/1", "Yes", { by: "" });
+        const [first, second] = await closePoll(cluster);
+        assert.ok(Number(first) < Number(second));
+    });
+
+    test("keeps the receive that outlived its race there", async () => {
+        const body = `const vote = async () => note(await ctx.receive<Yes>(Infinity));
+            await Promise.race([vote(), ctx.sleep(1)]);
+            note(await ctx.receive<No>(Infinity));`;
+        const cluster = await openPoll(patchModule(await buildPoll(body), ["??= !isLive &&", "??= !0 ||     "]));
+        await cluster.deploy(await buildPoll(body));
+        for (const type of ["Yes", "No"]) await cluster.submit("poll/1", type, { by: type });
+        assert.deepEqual(await closePoll(cluster), ["Yes", "No"]);
+    });
 });

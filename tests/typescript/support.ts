@@ -55,6 +55,17 @@ export function buildEdited(name: string, ...edits: Edit[]): Promise<string> {
     return buildText(edits.reduce(apply, read(name)));
 }
 
+/** Changes some of the runtime's code within a module, to other code of that length, so that it acts as an earlier release's. */
+export function patchModule(module: string, ...edits: Edit[]): string {
+    let bytes = readFileSync(module, "latin1");
+    for (const [from, to] of edits) {
+        assert.ok(bytes.includes(from) && from.length === to.length, from);
+        bytes = bytes.replace(from, to);
+    }
+    writeFileSync(module, bytes, "latin1");
+    return module;
+}
+
 /** Such as "faults.ts:12", for the line that has this text. */
 export function placeOf(name: string, text: string): string {
     return `${name}:${

@@ -116,7 +116,8 @@ export class Sender {
             const progressed =
                 answers !== undefined && to.inputs.settle(answers.slice(first, first + count), performance.now());
             // A token's rate holds an input back only until its turn comes, so that uses no patience.
-            if (progressed || "over_rate" in (answers?.[first] ?? {})) to.progressAt = this.progressAt = performance.now();
+            if (progressed || "over_rate" in (answers?.[first] ?? {}))
+                to.progressAt = this.progressAt = performance.now();
             to.failures = progressed ? 0 : to.failures + 1;
             first += count;
             const hopeless =

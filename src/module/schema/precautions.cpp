@@ -168,6 +168,7 @@ Problem check_precautions(const DeployPlan& plan) {
     check_unset_tables(plan, lines);
     if (const Problem replaced = check_handlers_replaced_by_receives(plan)) lines.push_back(*replaced);
     if (const Problem resets = check_resets_of_shared_objects(plan)) lines.push_back(*resets);
+    if (const Problem resets = check_resets_of_held_messages(plan)) lines.push_back(*resets);
     if (const Problem added = is_rollback ? std::nullopt : check_added_shared_objects(plan)) lines.push_back(*added);
     return problem_of(lines);
 }

@@ -15,6 +15,8 @@ struct Confirmations {
 [[nodiscard]] Problem check_confirmations(const Schema& running, const Schema& next, Confirmations confirmed);
 // A field that is reset would leave the notes on its objects to others.
 [[nodiscard]] Problem check_resets_of_shared_objects(const DeployPlan& plan);
+// A reset does not reach the messages in a journal, and their rehearsal cannot tell one unit from another.
+[[nodiscard]] Problem check_resets_of_held_messages(const DeployPlan& plan);
 // A conversion gives an added field the bytes of its initial value, and so a copy of each object in that.
 [[nodiscard]] Problem check_added_shared_objects(const DeployPlan& plan);
 

@@ -144,6 +144,8 @@ EXPORT(uint32_t, line_of_maker, EngineAddress part);
 EXPORT(EngineValue, parts_of, EngineValue value, uint32_t first, uint32_t most, uint32_t opens_image);
 // The same for all that an event's object holds, with its accessors, its hidden properties and its `local_prototype_of`.
 EXPORT(EngineValue, all_parts_of, EngineValue object);
+// While the program loads: the same for what `parts_of` leaves out. A function's variable has "=" before its name.
+EXPORT(EngineValue, hidden_parts_of, EngineValue object);
 // One that the event has made, as for a class within a function. It is only lent, and undefined if there is none.
 EXPORT(EngineValue, local_prototype_of, EngineValue object);
 EXPORT(EngineValue, head_of, EngineValue string, uint32_t most);

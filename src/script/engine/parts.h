@@ -134,6 +134,55 @@ EngineValue engine_all_parts_of(EngineValue value) {
     return parts.found;
 }
 
+static int is_of_language(const JSObject* prototype) {
+    for (int id = 0; id < js->rt->class_count; ++id) {
+        if (js->class_proto[id] == JS_MKPTR(JS_TAG_OBJECT, (void*)prototype)) return 1;
+    }
+    return prototype->class_id == JS_CLASS_C_FUNCTION;
+}
+
+// The bundler may keep a #private field in one.
+static void add_weak_values(Parts* parts, JSObject* map) {
+    struct list_head* link;
+    list_for_each(link, &map->u.map_state->records) {
+        const JSMapRecord* const record = list_entry(link, JSMapRecord, link);
+        if (!record->empty) add_part(parts, JS_ATOM_NULL, record->value);
+    }
+}
+
+EngineValue engine_hidden_parts_of(EngineValue value) {
+    Parts parts = {JS_NewArray(js), 0, 0, INT32_MAX};
+    JSObject* const object = JS_VALUE_GET_OBJ(value);
+    if (is_of_language(object)) return parts.found;
+    for (int place = 0; place < object->shape->prop_count; ++place) {
+        const JSShapeProperty* const named = &object->shape->prop[place];
+        const JSProperty* const property = &object->prop[place];
+        if (named->atom == JS_ATOM_NULL) continue;
+        if ((named->flags & JS_PROP_TMASK) == JS_PROP_GETSET) {
+            add_accessor(&parts, "get ", named->atom, property->u.getset.getter);
+            add_accessor(&parts, "set ", named->atom, property->u.getset.setter);
+        } else if ((named->flags & JS_PROP_TMASK) == JS_PROP_NORMAL && JS_IsObject(property->u.value)) {
+            add_part(&parts, named->atom, property->u.value);
+        }
+    }
+    JSObject* const prototype = object->shape->proto;
+    if (prototype != NULL && !is_of_language(prototype))
+        add_part(&parts, JS_ATOM___proto__, JS_MKPTR(JS_TAG_OBJECT, prototype));
+    if (object->class_id == JS_CLASS_BOUND_FUNCTION) {
+        const JSBoundFunction* const bound = object->u.bound_function;
+        add_part(&parts, JS_ATOM_target, bound->func_obj);
+        add_part(&parts, JS_ATOM_this, bound->this_val);
+        for (int place = 0; place < bound->argc; ++place) add_part(&parts, JS_ATOM_NULL, bound->argv[place]);
+    }
+    if (object->class_id == JS_CLASS_WEAKMAP) add_weak_values(&parts, object);
+    const JSFunctionBytecode* const code = JS_GetFunctionBytecode(value);
+    for (int place = 0; code != NULL && place < code->closure_var_count; ++place) {
+        const JSValue held = *object->u.func.var_refs[place]->pvalue;
+        if (JS_IsObject(held)) add_accessor(&parts, "=", code->closure_var[place].var_name, JS_VALUE_GET_OBJ(held));
+    }
+    return parts.found;
+}
+
 EngineValue engine_head_of(EngineValue string, uint32_t most) {
     const JSValue flat = JS_ToString(js, string);
     const JSValue head = js_sub_string(js, JS_VALUE_GET_STRING(flat), 0, min_uint32(most, engine_length_of(flat)));

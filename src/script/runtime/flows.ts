@@ -22,7 +22,10 @@ function textOf({ journal, waits }: Replay): string {
     delete journal.receives;
     if (journal.hasReturned && !waits.scopes.wasCancelled) return JSON.stringify({ receivesNoMore: true, ...journal });
     if (open.length === 0) return JSON.stringify(journal);
-    const receives = Object.fromEntries(open.map(({ awaits, since = 0 }) => [String(awaits), since] as const));
+    const receives: Record<string, number | undefined> = {};
+    // Many events can have one time, so the timer's number tells whose turn it is.
+    for (const { awaits, since, timer } of open)
+        Object.assign(receives, { [String(awaits)]: since, [`${String(awaits)} timer`]: timer });
     return JSON.stringify({ receives, ...journal });
 }
 

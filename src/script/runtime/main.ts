@@ -59,7 +59,7 @@ export function start(exported: Record<string, unknown>, outline: Outline): obje
     return {
         ...{ classes, context, messageHooks, openStore: Store.open.bind(Store), closeStore: Store.close.bind(Store) },
         ...{ startFlow: flows.start, resumeFlow: flows.resume, rehearseFlow: flows.rehearse },
-        ...{ variables, toBigint: BigInt },
+        ...{ variables, roots: [...classes, ...messageHooks], toBigint: BigInt },
         ...{ abandonFlow: flows.abandon, receiveInFlow: flows.receive },
         create: (Class: new () => object): object => new Class(),
     };

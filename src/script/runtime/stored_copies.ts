@@ -62,6 +62,12 @@ export function findAliases(use: object, process: object): Alias[] | undefined {
     return aliases.length > 0 ? aliases : undefined;
 }
 
+/** A module of 0.6.0 recorded none, so any object that the function could reach may lie anywhere in the process. */
+function guessAliases(use: object): Alias[] {
+    const canBeFound = (value: unknown): boolean => isObject(value) && host.partsOf(value, 0).length > 0;
+    return [...waysFrom(use)].flatMap(([value, from]) => (canBeFound(value) ? { from, to: [null] } : []));
+}
+
 /** The values that the keys lead to. */
 function follow(holder: unknown, [key, ...rest]: unknown[]): unknown[] {
     if (!isObject(holder)) return [];
@@ -116,9 +122,9 @@ export class StoredCopies {
     #hasUsedState = false;
 
     /** The handler has come to this `ctx.state`, in the first run or in a replay. */
-    pass({ aliases = [] }: Call, by: StateUse, use: object): void {
+    pass({ aliases = [], given }: Call, by: StateUse, use: object): void {
         this.#hasUsedState = true;
-        for (const { from, to } of aliases) {
+        for (const { from, to } of given ? aliases : guessAliases(use)) {
             const object = from.reduce<unknown>(partOf, use);
             if (!isObject(object) || !isData(object)) continue;
             const earlier = this.#stored.get(object);
@@ -149,8 +155,9 @@ export class StoredCopies {
                 if (copies && (copies.length === 0 || copies.some((copy) => host.areAlike(copy, now)))) continue;
                 // A ctx.state may have made the same change to the copy, which others have changed as well.
                 if (isAsPacked(now, settled) && !copies?.some((copy) => hasMissedChange(copy, before, now))) continue;
+                const place = typeof to[0] === "string" ? `the field ${to[0]}` : "the process";
                 host.fail(
-                    `an object was changed after ctx.state had put it into the field ${to[0] as string}, which has only ` +
+                    `an object was changed after ctx.state had put it into ${place}, which has only ` +
                         "a copy, since Tandem 0.6 began this handler. Deploy code that stores the object again " +
                         "before the handler ends, and then resume",
                 );

@@ -171,8 +171,7 @@ export class Waits {
         call.awaits = type === undefined ? true : replay.nameOf(type);
         if (received === undefined) return;
         addOnce(replay.journal.enumerators, needsSharing);
-        // Many events can have one time, but a process numbers its timers in order.
-        call.since = call.timer;
+        call.since = host.now();
         if (this.#newReceives.get(received)?.push(number) === undefined) this.#newReceives.set(received, [number]);
     }
 

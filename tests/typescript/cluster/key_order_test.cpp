@@ -1,4 +1,5 @@
 // A stored object's keys come in the order in which they were added, as in Node. A message's come in its type's.
+#include "support/known_bug.hpp"
 #include "typescript/cluster/building.hpp"
 
 namespace tandem::support {
@@ -78,6 +79,39 @@ TEST(KeyOrder, OfAnEchoIsItsTypes) {
         })";
     TestCluster cluster({.module = build(folder, "loan", source), .boxes = 3});
     EXPECT_EQ(cluster.send("loan/1", "Compare", "{}").at_pointer("/reply/keys"), "principal,fees fees,principal");
+}
+
+TEST(KnownBugEcho, HasTheJsonOfTheStoredObject) {
+    const std::string body = R"(
+        const owed = ctx.state((shop) => (shop.owed = { fees: 1, principal: 2 }));
+        const isSame = JSON.stringify(await ctx.ask<Debt, Debt>(ctx.self(), owed, 60_000)) === JSON.stringify(owed);
+        ctx.state((shop) => { shop.outcome = "compared as " + isSame; });)";
+    const std::string members = R"(owed?: Debt; outcome = ""; onDebt(_: Context, echo: Debt): Debt { return echo; })";
+    const auto view =
+        inspect_shop_after(members, body, "interface Debt { principal: number; fees: number }", "compared as");
+    KNOWN_BUG(EXPECT_THAT(view, prints("compared as true")));
+}
+
+TEST(KeyOrder, OfAnEntryGoesWithThatEntry) {
+    const TempFolder folder;
+    const std::string source = R"(
+        import { Store, type Context } from "tandem";
+        interface Add { site: string } interface Forget { site?: string }
+        export class Ledger {
+            sites = new Store<string, { gas?: number; water?: number }>();
+            onAdd(_: Context, { site }: Add) { this.sites.set(site, Object.fromEntries([["water", 1], ["gas", 2]])); }
+            onForget(_: Context, { site }: Forget) { if (site) this.sites.delete(site); else this.sites.clear(); }
+        })";
+    TestCluster cluster({.module = build(folder, "ledger", source), .boxes = 3});
+    const auto size_after = [&](const std::string& message, const std::string& body) {
+        cluster.send("ledger/1", message, body);
+        return cluster.inspect("ledger/1").at("memory_bytes");
+    };
+    const auto with_none = size_after("Forget", "{}");
+    const auto with_one = size_after("Add", R"({"site": "a"})");
+    ASSERT_NE(size_after("Add", R"({"site": "b"})"), with_one);
+    EXPECT_EQ(size_after("Forget", R"({"site": "b"})"), with_one);
+    EXPECT_EQ(size_after("Forget", "{}"), with_none);
 }
 
 TEST(KeyOrder, OutlastsADeployThatReordersTheFields) {

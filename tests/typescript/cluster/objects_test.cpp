@@ -1,4 +1,5 @@
 // Programs for which 0.6.1 lost a change, parked, or refused to build, since it kept copies of objects.
+#include "support/known_bug.hpp"
 #include "typescript/cluster/building.hpp"
 
 namespace tandem::support {
@@ -270,6 +271,16 @@ TEST(TypedArray, ThatIsAViewOfAnotherIsNoCopyInSilence) {
     EXPECT_TRUE(eventually([&] {
         return testing::Value(cluster.tandem({"inspect", "shop/1"}), prints("share their bytes"));
     }));
+}
+
+TEST(KnownBugFloat32, IsNotRoundedWhereItsObjectAlsoLiesAsANumber) {
+    const std::string body = R"(
+        ctx.state((shop) => { shop.rough = shop.exact = { share: 0.1 }; });
+        await ctx.sleep(1);
+        ctx.state((shop) => { shop.outcome = `read as ${shop.exact?.share}.`; });)";
+    const std::string members = R"(rough?: { share: Float32 }; exact?: { share: number }; outcome = "";)";
+    const auto view = inspect_shop_after(members, body, "", "read as");
+    KNOWN_BUG(EXPECT_THAT(view, prints("read as 0.1.")));
 }
 
 }  // namespace

@@ -1,5 +1,4 @@
 // A deploy that changes a waiting handler's past must be refused, or else leave that handler right.
-#include "support/known_bug.hpp"
 #include "typescript/cluster/building.hpp"
 
 namespace tandem::support {
@@ -25,13 +24,15 @@ std::filesystem::path build_shop(const TempFolder& folder, const std::string& na
         })");
 }
 
-TEST(KnownBugUnseenPast, AWriteIsAddedToAnObjectThatTheProcessHadBriefly) {
+TEST(UnseenPast, NoWriteCanBeAddedToAnObjectThatTheProcessHadBriefly) {
     const TempFolder folder;
     TestCluster cluster({.module = build_shop(folder, "first", ""), .boxes = 3});
     cluster.send("shop/1", "Buy", "{}");
-    std::ignore = cluster.tandem({"deploy", build_shop(folder, "second", "cart.cents += 20;")});
+    EXPECT_THAT(cluster.tandem({"deploy", build_shop(folder, "second", "cart.cents += 20;")}),
+                fails_with("writes otherwise"));
+    EXPECT_THAT(cluster.tandem({"deploy", build_shop(folder, "third", R"(ctx.log("later");)")}), prints());
     cluster.send("shop/1", "Refund", "{}");
-    KNOWN_BUG(EXPECT_EQ(cluster.state("shop/1").at("owed").to_number<double>(), 0));
+    EXPECT_EQ(cluster.state("shop/1").at("owed").to_number<double>(), 0);
 }
 
 }  // namespace
