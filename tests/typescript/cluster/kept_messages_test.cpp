@@ -40,8 +40,8 @@ TEST(KnownBugKeptMessage, ThatCannotBeConvertedCanBeDropped) {
     const TempFolder folder;
     TestCluster cluster({.module = build_bill(folder, "first", ""), .boxes = 3});
     keep_a_share_among_none(cluster);
-    KNOWN_BUG(
-        EXPECT_THAT(cluster.tandem({"deploy", build_bill(folder, "second", "tip: Int"), "--drop", "Share"}), prints()));
+    const std::filesystem::path second = build_bill(folder, "second", "tip: Int");
+    KNOWN_BUG(EXPECT_THAT(cluster.tandem({"deploy", second, "--drop", "Share"}), prints()));
 }
 
 }  // namespace
