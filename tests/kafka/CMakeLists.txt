@@ -26,7 +26,7 @@ tandem_add_module(doors_with_callers doors.cpp)
 target_compile_definitions(doors_with_callers PRIVATE READS_CALLER)
 
 tandem_test(kafka tandem_control tandem_test_cluster tandem_test_kafka tandem_http_service tandem_s3_server CORES 4
-            UNITS Avro.* TOGETHER KafkaAvro KafkaDeploys KafkaIn KafkaLog KafkaLostTail KafkaTailAtACut KafkaWrites
+            UNITS Avro.*:TransactionSizes.* TOGETHER KafkaAvro KafkaDeploys KafkaIn KafkaLog KafkaLostTail KafkaTailAtACut KafkaWrites
             KafkaWriters KafkaRefusals KafkaLateRefusals)
 tandem_give_strings(kafka_test PLANT="$<TARGET_FILE:plant>" LATER_PLANT="$<TARGET_FILE:later_plant>")
 tandem_give_strings(kafka_test DOORS="$<TARGET_FILE:doors>" DOORS_WITH_CALLERS="$<TARGET_FILE:doors_with_callers>")

@@ -75,6 +75,34 @@ TEST(KafkaIn, StopsIfTheTopicDoesNotFitThePositionOrTheModule) {
         eventually([&] { return cluster.client().get("/v1/producers/behind:0/position").at("position") == 15; }));
 }
 
+TEST(KafkaIn, RefusesToBeginAgainUnderAnotherDefaultName) {
+    const RealKafka kafka({{"readings", 1}});
+    TestCluster cluster({.module = PLANT, .boxes = 3});
+    const std::string start = "kafka:" + kafka.name("readings") + ":home";
+    kafka.write("readings", {reading("a", 1)});
+    const auto named = start_bridge(
+        cluster, kafka, {"in", "--topic", "readings", "--to", "home/all", "--message", "Reading", "--name", "all"});
+    ASSERT_TRUE(eventually([&] { return position_of(cluster, "all:0") == 1; }));
+    stop(*named);
+    EXPECT_THAT(expect_failure(*bridge_readings(cluster, kafka)), HasSubstr("another name"));
+
+    // A bridge of 0.7.0 leaves no such note.
+    const auto forget_first_reader = [&] { cluster.client().ask({"DELETE", "/v1/producers/" + start}); };
+    forget_first_reader();
+    const auto first =
+        start_bridge(cluster, kafka, {"in", "--topic", "readings", "--to", "home/a", "--message", "Reading"});
+    ASSERT_TRUE(eventually([&] { return position_of(cluster, rest::percent_encode(start + "/a:0")) == 1; }));
+    stop(*first);
+    forget_first_reader();
+    EXPECT_THAT(expect_failure(*bridge_readings(cluster, kafka)), HasSubstr(start + "/a'"));
+
+    kafka.write("readings", {reading("b", 1)});
+    const auto second = bridge_readings(cluster, kafka, {"--name", start + "/a"});
+    ASSERT_TRUE(eventually([&] { return position_of(cluster, rest::percent_encode(start + "/a:0")) == 2; }));
+    EXPECT_EQ(cluster.state("home/a").at("readings"), 1);
+    EXPECT_EQ(cluster.state("home/b").at("readings"), 1);
+}
+
 // Forgetting the producer leaves the shards as a recovery does that has lost all of the partition's inputs.
 TEST(KafkaIn, ReadsAgainWhenTheClusterGoesBackUnderIt) {
     const RealKafka kafka({{"readings", 1}});

@@ -6,6 +6,7 @@
 #include "kafka/plant_rig.hpp"
 #include "services/http_service.hpp"
 #include "tools/kafka/fenced_writer.hpp"
+#include "tools/kafka/lookups.hpp"
 
 namespace tandem::support {
 namespace {
@@ -354,6 +355,77 @@ TEST_F(KafkaWriters, OfAClusterThatIsRestoredToBeforeTwoBlackoutsMarkTheirRepeat
     const auto is_marked = [](const KafkaRecord& record) { return record.headers.contains("tandem-perhaps-repeated"); };
     EXPECT_EQ(std::ranges::count_if(kafka.read("orders"), is_marked), 20);
     EXPECT_EQ(kafka.offsets_of("orders", 1).end, 0);
+}
+
+// Kafka also forgets a group's offsets when their topic is deleted.
+TEST_F(KafkaWriters, WhoseGroupIsForgottenStopOnlyIfTheyCouldRepeatRecords) {
+    const auto forget_and_give_an_order = [&] {
+        make_anew(1);
+        const kafka::Handle admin = kafka::make_handle(RD_KAFKA_PRODUCER, kafka::make_config({}, kafka.settings(), {}));
+        const std::string topic = kafka.name("orders");
+        for (const std::string& group :
+             kafka::list_groups(admin, topic, "tandem:orders:" + topic + ':', kafka.waiter())) {
+            EXPECT_TRUE(eventually([&] {
+                return kafka::read_group_text(kafka.settings(), group, topic, kafka::Settled::no, kafka.waiter())
+                    .empty();
+            }));
+        }
+        give_orders(cluster, 1);
+    };
+    give_orders(cluster, 1);
+    auto bridge = start();
+    ASSERT_TRUE(is_acknowledged());
+    stop(*bridge);
+    forget_and_give_an_order();
+    bridge = start();
+    ASSERT_TRUE(is_acknowledged());
+
+    bridge.reset();
+    forget_and_give_an_order();
+    for (int again = 0; again < 2; ++again) EXPECT_THAT(expect_failure(*start()), HasSubstr("--accept-repeats"));
+    EXPECT_EQ(kafka.count("orders"), 0);
+    bridge = start_at(cluster, {"--accept-repeats"});
+    EXPECT_TRUE(is_acknowledged());
+}
+
+TEST_F(KafkaWriters, OutlastAKafkaThatStallsOrDiesWhileTheyLookForTheirPlace) {
+    give_orders(cluster, 3, 2);
+    ASSERT_NO_FATAL_FAILURE(write_without_acknowledging());
+    RealKafka::broker().signal(SIGSTOP);
+    const auto next = start();
+    std::this_thread::sleep_for(3s);  // Its first request times out.
+    RealKafka::broker().kill();
+    RealKafka::broker().start();
+    give_orders(cluster, 3);
+    EXPECT_TRUE(is_acknowledged());
+    expect_each_once_in_order(3, 3);
+}
+
+TEST_F(KafkaWriters, RepeatNothingUnmarkedAfterARecovery) {
+    TestCluster large({.module = PLANT, .boxes = 7});
+    run(large, {"consumer", "set", "orders", "--prefix", "home/"});
+    give_orders(large, 40);
+    const Outcome reader = large.tandem({"token", "create", "reader", "--role", "read", "--json"});
+    ASSERT_THAT(expect_failure(*start_at(large, {"--token", std::string(reader.json().at("token").as_string())})),
+                HasSubstr("needs the role send"));
+
+    std::vector<std::string> recovery{"recover", "--yes"};
+    const std::vector<BoxId> gone = large.boxes_of("home/0");
+    for (const BoxId box : std::span(gone).first(3)) large.freeze(box);
+    for (const BoxId box : std::span(gone).first(3)) {
+        large.kill(box);
+        recovery.push_back(large.name(box));
+    }
+    ASSERT_TRUE(eventually([&] { return large.tandem(recovery).status == 0; }));
+    const auto next = start_at(large);
+    large.send("home/later", "Dispatch", R"({"mode":1})");
+    ASSERT_TRUE(eventually([&] {
+        return backlog_of(large) == 0 && std::ranges::count(kafka.read("orders"), "home/later", &KafkaRecord::key) == 1;
+    }));
+    std::set<std::string> keys;
+    for (const KafkaRecord& record : kafka.read("orders"))
+        EXPECT_TRUE(keys.insert(record.key).second || record.headers.contains("tandem-perhaps-repeated")) << record.key;
+    EXPECT_GT(keys.size(), 1U);
 }
 
 TEST_F(KafkaWriters, OfAConsumerThatWasMadeAnewLeaveNothingOut) {

@@ -6,6 +6,7 @@
 
 #include "module/schema/evolution.hpp"
 #include "module/schema/shared_objects.hpp"
+#include "tools/kafka/progress.hpp"
 
 namespace tandem::kafka {
 namespace {
@@ -29,8 +30,7 @@ std::vector<std::string> list_notes(const schema::Schema& module, schema::TypeId
 
 AvroValues::AvroValues(const OutOptions& options, PatientClient& client) : options_(options), client_(client) {
     avro::check_registry(options.registry, client);
-    const auto consumer = client.ask({.target = "/v1/consumers/" + rest::percent_encode(options.consumer)}).json();
-    has_one_type_ = consumer.at("types").as_array().size() == 1;
+    has_one_type_ = fetch_consumer(options, client).at("types").as_array().size() == 1;
 }
 
 AvroValues::Value AvroValues::encode(ByteView message, const std::string& running) {

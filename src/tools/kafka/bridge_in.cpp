@@ -303,6 +303,7 @@ void bridge_in(const InOptions& options) {
     RefusedTopic refused(options);
     PatientClient client(options.cluster, 0, is_interrupted);
     check_destination(options, client);
+    require_first_reader_or_name(options, client);
     start_again_after_passing_errors([&] {
         try {
             GroupMember(options, group_of(options, client), refused).run();

@@ -12,6 +12,8 @@
 #include "tools/kafka/avro_values.hpp"
 #include "tools/kafka/fenced_writer.hpp"
 #include "tools/kafka/progress.hpp"
+#include "tools/kafka/transaction_size.hpp"
+#include "tools/kafka/writing_mark.hpp"
 
 namespace tandem::kafka {
 namespace {
@@ -89,11 +91,22 @@ void stand_by(const OutOptions& options, Progress& progress, Duration patience, 
     }
 }
 
+std::int64_t number_in(const Settings& settings, const std::string& name, std::int64_t usual) {
+    const auto given = settings.find(name);
+    return given == settings.end() ? usual : std::stoll(given->second);
+}
+
 // Kafka refuses a batch for its size as it does a record. So batches shrink until they fit, and a record that is larger
 // than a batch has a transaction to itself, so that it alone is left if it does not.
 struct Batching {
-    std::size_t most_bytes = 1'000'000;
+    explicit Batching(const Settings& settings)
+        : most_bytes(number_in(settings, "batch.size", 1'000'000)),
+          transactions(1ms * number_in(settings, "transaction.timeout.ms", usual_transaction_timeout.count())) {}
+
+    std::size_t most_bytes;
+    TransactionSize transactions;
     std::size_t records_in_transaction = 0;
+    std::size_t bytes_in_transaction = 0;
 };
 
 // One term as the writer, from fencing the earlier ones until it is stopped or Kafka fails it.
@@ -106,9 +119,12 @@ public:
     // Throws KafkaError, or Stopped if Kafka takes too long over the last commit.
     void run() {
         if (!options_.registry.url.empty()) avro_.emplace(options_, kafka_waits_);
-        take_over();
+        WritingMark mark(progress_.own_name(), kafka_waits_);
+        take_over(mark.was_set());
+        if (progress_.has_own_note()) mark.set();  // A mock of Kafka keeps none, and so forgets none.
         try {
             write_until_stopped();
+            if (is_interrupted()) mark.clear();
         } catch (const rest::LeftBehind&) {
             commit();  // A successor fences before it acknowledges. If this succeeds, the other reader is no bridge.
             throw;
@@ -127,7 +143,8 @@ private:
                 break;
             }
             if (event) take(*event);
-            if (!event && is_due) commit();
+            const bool is_full = batching_.bytes_in_transaction >= batching_.transactions.most_bytes();
+            if (is_full || (!event && is_due)) commit();
             if (steady_now() >= next_acknowledgement_) acknowledge();
         }
         if (has_news()) commit();
@@ -142,9 +159,20 @@ private:
         return settings;
     }
 
-    void take_over() {
-        // Of two bridges whose parts overlap, at least one then finds the other's group.
+    // This comes before any commit, since the next bridge would take that for a note.
+    void require_nothing_to_repeat() {
+        if (options_.accepts_repeats || fetch_consumer(options_, kafka_waits_).at("records") == 0) return;
+        throw std::runtime_error(
+            fmt::format("Kafka has forgotten the group {}, and its last bridge did not stop in good order. The first "
+                        "of the records "
+                        "that wait may be in {} already. To write them all the same, give --accept-repeats",
+                        progress_.own_name(), options_.topic));
+    }
+
+    void take_over(bool follows_a_writer) {
         note_ = progress_.read_own_note();
+        if (follows_a_writer && !note_.exists) require_nothing_to_repeat();
+        // Of two bridges whose parts overlap, at least one then finds the other's group.
         commit();
         progress_.read_notes([&](const std::string& name) {
             const FencedWriter fence(options_.settings, options_.topic, name, kafka_waits_);
@@ -213,7 +241,8 @@ private:
         const bool is_large =
             key.size() + headers[2].value.size() + body.size() + bytes_beside_data >= batching_.most_bytes;
         if (is_large && has_news()) commit();
-        ++batching_.records_in_transaction;
+        if (batching_.records_in_transaction++ == 0) began_at_ = steady_now();
+        batching_.bytes_in_transaction += event.whole_id.size() + key.size() + body.size();
         writer_.write(partitioner_(nullptr, key.data(), key.size(), note_.partitions, nullptr, nullptr), key, body,
                       std::span(headers).first(is_perhaps_repeated ? 6 : 5));
         return is_large;
@@ -227,6 +256,8 @@ private:
         if (has_news()) unacknowledged_id_ = std::exchange(latest_id_, {});
         batching_.records_in_transaction = 0;
         committed_at_ = steady_now();
+        if (const std::size_t bytes = std::exchange(batching_.bytes_in_transaction, 0); bytes != 0)
+            batching_.transactions.note_commit(bytes, committed_at_ - began_at_);
     }
 
     // In the background, and one at a time.
@@ -257,6 +288,7 @@ private:
     std::string running_;
     std::string latest_id_;  // Of the open transaction's last record.
     std::string unacknowledged_id_;
+    Instant began_at_;  // Of the open transaction.
     Instant committed_at_;
     Instant next_acknowledgement_;
     std::future<void> acknowledging_;
@@ -271,11 +303,9 @@ void bridge_out(OutOptions options) {
         throw std::runtime_error("the setting transactional.id is the bridge's own, or records could be lost");
     std::ignore = Writer(options.settings, options.topic, "unused");
 
-    Batching batching;
-    if (const auto given = options.settings.find("batch.size"); given != options.settings.end())
-        batching.most_bytes = std::stoul(given->second);
+    Batching batching(options.settings);
     PatientClient client(options.cluster, 0, is_interrupted);
-    const auto consumer = client.ask({.target = "/v1/consumers/" + rest::percent_encode(options.consumer)}).json();
+    const auto consumer = fetch_consumer(options, client);
     // Otherwise two processes could share a key, and one's record would replace the other's in a compacted topic.
     if (!consumer.at("prefix").as_string().starts_with(options.key_prefix))
         throw std::runtime_error(
@@ -290,6 +320,7 @@ void bridge_out(OutOptions options) {
         if (std::exchange(is_fenced, false)) log("No other bridge writes these records, so this one takes over.");
         const Instant began = steady_now();
         batching.records_in_transaction = 0;
+        batching.transactions.note_failure(std::exchange(batching.bytes_in_transaction, 0));
         try {
             ConsumerWriter(options, progress, batching, may_add_partitions).run();
         } catch (const KafkaError& error) {

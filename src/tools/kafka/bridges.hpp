@@ -14,7 +14,8 @@ struct InOptions {
     std::string topic;
     std::string to;  // It may have $key and $partition.
     std::string message;
-    std::string name;  // Under which the cluster keeps the positions.
+    std::string name;       // Under which the cluster keeps the positions.
+    bool is_named = false;  // By the operator.
     std::string refused_to;
     bool accepts_gap = false;
     avro::RegistryPlace registry;
@@ -32,6 +33,7 @@ struct OutOptions {
     std::string part;  // Such as "0/4", or empty.
     std::string topic;
     bool uses_added_partitions = false;
+    bool accepts_repeats = false;
     avro::RegistryPlace registry;
     bool drops_lost_fields = false;
     std::string key_prefix;  // Keys go without it.

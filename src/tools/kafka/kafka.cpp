@@ -196,7 +196,7 @@ Writer::Writer(const Settings& given, const std::string& topic, const std::strin
     } else {
         required["transactional.id"] = transactional_id;
         // A dead writer's open transaction holds up the topic's readers for so long, unless another starts.
-        usual["transaction.timeout.ms"] = "30000";
+        usual["transaction.timeout.ms"] = std::to_string(usual_transaction_timeout.count());
     }
     Config config = make_config(usual, given, required);
     rd_kafka_conf_set_opaque(config.get(), this);

@@ -70,6 +70,8 @@ struct Header {
     std::string_view value;
 };
 
+inline constexpr std::chrono::milliseconds usual_transaction_timeout{30'000};
+
 // Writes to one topic, in order for each key, and waits through outages. For one thread at a time.
 class Writer {
 public:

@@ -71,6 +71,8 @@ int run_bridge(int argc, char** argv) {
     to_kafka.add_option("--part", out.part, "Such as 0/4, if four bridges share the consumer");
     to_kafka.add_flag("--use-added-partitions", out.uses_added_partitions,
                       "Move keys to the partitions that the topic has gained, once its readers have caught up");
+    to_kafka.add_flag("--accept-repeats", out.accepts_repeats,
+                      "Go on though Kafka has forgotten how far a bridge had written when it was killed");
     try {
         app.parse(argc, argv);
     } catch (const CLI::ParseError& error) {
@@ -92,7 +94,8 @@ int run_bridge(int argc, char** argv) {
         bridge_out(out);
         return EXIT_SUCCESS;
     }
-    if (in.name.empty()) in.name = fmt::format("kafka:{}:{}", in.topic, in.to);
+    in.is_named = !in.name.empty();
+    if (!in.is_named) in.name = fmt::format("kafka:{}:{}", in.topic, in.to);
     if (in.name.size() > longest_name)
         throw std::runtime_error(fmt::format("give a --name of up to {} bytes", longest_name));
     if (in.topic.starts_with('^')) throw std::runtime_error("--topic: expected one topic, and no pattern");

@@ -29,6 +29,35 @@ std::string producer_of_change(const InOptions& options, std::int32_t partition)
     return producer_of(options, partition) + ":since";
 }
 
+PositionRead position_in(rest::Response response) {
+    const boost::json::object body = response.json().as_object();
+    return {body.at("position").to_number<std::uint64_t>(),
+            body.at(body.contains("highest") ? "highest" : "position").to_number<std::uint64_t>(),
+            response.headers["tandem-timeline"], response.headers["tandem-history"],
+            body.contains("furthest") ? body.at("furthest").to_number<std::uint64_t>() : 0};
+}
+
+rest::Request raising(std::string_view producer, std::uint64_t from, std::uint64_t to, const std::string& timeline) {
+    return {"PUT",
+            position_path(producer),
+            fmt::format(R"({{"from":{},"to":{}}})", from, to),
+            {{"Tandem-Timeline", timeline}}};
+}
+
+// Of the bridges with a default name, whose producers begin with `start`. Empty if the token may not list them.
+std::string find_other_default_name(const InOptions& options, std::string_view start, PatientClient& client) {
+    const rest::Response listing = client.call({.target = "/v1/producers"});
+    if (!listing.ok()) return {};
+    const boost::json::value body = listing.json();
+    for (const boost::json::value& producer : body.at("producers").as_array()) {
+        const std::string_view whole = producer.at("name").as_string();
+        const std::string_view name = whole.substr(0, whole.rfind(':'));
+        const bool is_of_partition = whole.find_first_not_of("0123456789", name.size() + 1) == std::string_view::npos;
+        if (is_of_partition && name.starts_with(start) && name != options.name) return std::string(name);
+    }
+    return {};
+}
+
 }  // namespace
 
 std::string producer_of(const InOptions& options, std::int32_t partition) {
@@ -50,12 +79,7 @@ std::string fill_pattern(std::string_view pattern, std::string_view key, std::in
 }
 
 PositionRead read_position_and_timeline(PatientClient& client, std::string_view producer) {
-    rest::Response response = client.ask({.target = position_path(producer)});
-    const boost::json::object body = response.json().as_object();
-    return {body.at("position").to_number<std::uint64_t>(),
-            body.at(body.contains("highest") ? "highest" : "position").to_number<std::uint64_t>(),
-            response.headers["tandem-timeline"], response.headers["tandem-history"],
-            body.contains("furthest") ? body.at("furthest").to_number<std::uint64_t>() : 0};
+    return position_in(client.ask({.target = position_path(producer)}));
 }
 
 std::string group_of(const InOptions& options, PatientClient& client) {
@@ -70,12 +94,43 @@ std::uint64_t read_highest(PatientClient& client, std::string_view producer) {
 
 void raise_position(PatientClient& client, std::string_view producer, std::uint64_t from, std::uint64_t to,
                     const std::string& timeline) {
-    const rest::Response response = client.call({"PUT",
-                                                 position_path(producer),
-                                                 fmt::format(R"({{"from":{},"to":{}}})", from, to),
-                                                 {{"Tandem-Timeline", timeline}}});
+    const rest::Response response = client.call(raising(producer, from, to, timeline));
     if (response.status == 409) throw WentBack();
     if (!response.ok()) throw std::runtime_error(fmt::format("the position of {}: {}", producer, response.problem()));
+}
+
+std::uint64_t read_highest_if_allowed(PatientClient& client, std::string_view producer) {
+    rest::Response response = client.call({.target = position_path(producer)});
+    return response.ok() ? position_in(std::move(response)).highest : 0;
+}
+
+schema::Problem raise_if_allowed(PatientClient& client, std::string_view producer, std::uint64_t to) {
+    const rest::Response response = client.call(raising(producer, 0, to, ""));
+    return response.ok() ? std::nullopt : schema::Problem(response.problem());
+}
+
+// The position of kafka:TOPIC:TYPE is a hash of the first reader's name. A bridge of 0.7.0 has left none.
+void require_first_reader_or_name(const InOptions& options, PatientClient& client) {
+    const std::string type = options.to.substr(0, options.to.find('/'));
+    const std::string mark = fmt::format("kafka:{}:{}", options.topic, type);
+    const std::uint64_t own = hash64(options.name) >> 1U | 1U;
+    const std::uint64_t first = read_highest_if_allowed(client, mark);
+    if (first == own) return;
+    if (!options.is_named && read_highest(client, producer_of_beginning(options)) == 0 &&
+        read_highest(client, producer_of(options, 0)) == 0) {
+        const std::string other = find_other_default_name(options, mark + '/', client);
+        if (first != 0 || !other.empty()) {
+            throw std::runtime_error(
+                fmt::format("a bridge with {} has given {} to processes of the type {}, and this one would begin again "
+                            "at the oldest "
+                            "record. To go on from where that one is, give its name as --name. To read the whole "
+                            "topic, give --name "
+                            "'{}'",
+                            other.empty() ? "another name" : fmt::format("the name '{}'", other), options.topic, type,
+                            options.name));
+        }
+    }
+    if (first == 0) std::ignore = raise_if_allowed(client, mark, own);
 }
 
 void begin_name(const InOptions& options, PatientClient& client, const std::function<std::vector<Offsets>()>& look_up) {

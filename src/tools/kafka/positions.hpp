@@ -28,6 +28,14 @@ std::uint64_t read_highest(PatientClient& client, std::string_view producer);
 void raise_position(PatientClient& client, std::string_view producer, std::uint64_t from, std::uint64_t to,
                     const std::string& timeline = {});
 
+// For notes that only guard against mistakes, so that a narrow token does without them. It then reads 0.
+std::uint64_t read_highest_if_allowed(PatientClient& client, std::string_view producer);
+[[nodiscard]] schema::Problem raise_if_allowed(PatientClient& client, std::string_view producer, std::uint64_t to);
+
+// The default name has --to in it, so a change of that would start a new name at the oldest record. This throws
+// std::runtime_error for a new default name if another has given the topic to the same type of process.
+void require_first_reader_or_name(const InOptions& options, PatientClient& client);
+
 // Bridges of two clusters must not share a group, or each cluster would get only some of the partitions.
 std::string group_of(const InOptions& options, PatientClient& client);
 

@@ -39,13 +39,18 @@ std::string Note::text() const {
 }
 
 Note Note::from(std::string_view text) {
+    const bool exists = !text.empty();
     const auto partitions = static_cast<std::int32_t>(number_in(take_before(text, ' ')));
-    return {partitions, std::string(text)};
+    return {partitions, std::string(text), exists};
 }
 
 std::string consumer_target(const OutOptions& options, std::string_view action, const std::string& part) {
     return fmt::format("/v1/consumers/{}/{}?{}", rest::percent_encode(options.consumer), action,
                        part.empty() ? "" : "part=" + rest::percent_encode(part) + "&");
+}
+
+boost::json::value fetch_consumer(const OutOptions& options, PatientClient& client) {
+    return client.ask({.target = "/v1/consumers/" + rest::percent_encode(options.consumer)}).json();
 }
 
 rest::Request acknowledgement(const OutOptions& options, const std::string& part, std::string_view id) {
@@ -114,6 +119,7 @@ void Progress::read_notes(const std::function<void(const std::string& name)>& fe
         }
         if (fence && author.name != own_.name) fence(author.name);
         const Note note = note_of(author, fence ? Settled::yes : Settled::no);
+        if (author.name == own_.name) has_own_note_ = note.exists;
         (acknowledge(author, note) ? written_ : unplaced_).push_back({points_of(author.part), note});
     }
 }

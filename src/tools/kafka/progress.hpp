@@ -13,6 +13,7 @@ namespace tandem::kafka {
 struct Note {
     std::int32_t partitions = 0;  // Over so many the keys are spread. Zero if that is yet to be chosen.
     std::string last_id;          // Every record of the part up to this one is in the topic. It may be empty.
+    bool exists = false;          // In Kafka.
 
     [[nodiscard]] std::string text() const;
     static Note from(std::string_view text);
@@ -20,6 +21,7 @@ struct Note {
 
 // "/v1/consumers/NAME/ACTION?part=0/4&"
 std::string consumer_target(const OutOptions& options, std::string_view action, const std::string& part);
+boost::json::value fetch_consumer(const OutOptions& options, PatientClient& client);
 rest::Request acknowledgement(const OutOptions& options, const std::string& part, std::string_view id);
 
 class Progress {
@@ -38,6 +40,7 @@ public:
     void read_notes(const std::function<void(const std::string& name)>& fence = {});
     // These go by the latest reading.
     [[nodiscard]] bool has_notes() const { return !written_.empty(); }
+    [[nodiscard]] bool has_own_note() const { return has_own_note_; }  // Even one that has no id yet.
     [[nodiscard]] bool is_written(std::string_view id) const;
     // By a note that the cluster cannot place. It may be of its own past, as after a second restore of one backup.
     [[nodiscard]] bool is_perhaps_written(std::string_view id) const;
@@ -67,6 +70,7 @@ private:
     std::string prefix_;  // Of the names of all who write a consumer of this name to the topic.
     Author own_;
     Handle handle_;
+    bool has_own_note_ = false;
     std::vector<Written> written_;
     std::vector<Written> unplaced_;
 };
