@@ -18,13 +18,25 @@ std::string unit_of() {
     }
 }
 
+// On a text that stands for a number, such as a decimal, and so does not sort as its bytes do.
+inline constexpr std::string_view number_as_text_remark = "number as text";
+
 class Describer {
 public:
     description::Module& module() { return module_; }
 
     template <Adapted T>
     description::TypeId type() requires(!Calendar<T>) {
-        return type<Saved<T>>();
+        if constexpr (kind_of<Saved<T>> == Kind::text && std::numeric_limits<T>::is_specialized) {
+            const auto [known, is_new] = ids_.try_emplace(&identity<T>, module_.types.size());
+            if (is_new) {
+                module_.types.push_back({Kind::text, size_of<Saved<T>>(), {}, {}});
+                remark(number_as_text_remark, known->second);
+            }
+            return known->second;
+        } else {
+            return type<Saved<T>>();
+        }
     }
 
     template <class T>

@@ -39,7 +39,7 @@ void Client::query_as(std::string_view sql, const client::LocalType& type,
     Buffer row;
     answer.for_each_row([&](std::string_view json) {
         row.clear();
-        if (const schema::Problem problem = message_from_json(local, row_type, json, row))
+        if (const schema::Problem problem = shown_value_from_json(local, row_type, json, row))
             throw ClientError("cannot read a row of the query: " + *problem, Kind::mismatch);
         on_row(row.view().substr(schema::fingerprint_size));
     });

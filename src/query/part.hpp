@@ -8,7 +8,7 @@
 
 namespace tandem::query {
 
-// Acknowledged, and in no state yet.
+// Acknowledged, and in no state yet. A query also counts the messages that wait at parked processes.
 struct WaitingInputs {
     std::uint64_t count = 0;
     std::string at;  // One of their processes.

@@ -18,6 +18,13 @@ struct ModeCount {
 };
 TANDEM_FIELDS(ModeCount, mode, n, note)
 
+struct Extremes {
+    double lowest = 0;
+    float mean = 0;
+    estate::Mode mode{};
+};
+TANDEM_FIELDS(Extremes, lowest, mean, mode)
+
 namespace {
 
 using namespace support;  // NOLINT(google-build-using-namespace)
@@ -83,6 +90,11 @@ TEST(Queries, AreAnsweredThroughEveryInterfaceAndWithinATokensPrefix) {
     EXPECT_THAT([&] { client.query<ModeCount>("select mode from site"); },
                 testing::ThrowsMessage<ClientError>(HasSubstr("no column for ModeCount.n")));
 
+    const auto extremes = client.query<Extremes>(
+        "select -1e308 * 10 as lowest, 1e308 * 10 - 1e308 * 10 as mean, 5 as mode from site limit 1");
+    EXPECT_THAT(extremes, testing::ElementsAre(FieldsAre(-std::numeric_limits<double>::infinity(), testing::IsNan(),
+                                                         static_cast<estate::Mode>(5))));
+
     const auto made =
         cluster.tandem({"token", "create", "north", "--role", "read", "--prefix", "site/north-", "--json"});
     const std::string token(made.json().at("token").as_string());
@@ -97,6 +109,8 @@ TEST(Queries, AreAnsweredThroughEveryInterfaceAndWithinATokensPrefix) {
     client.send("site/south-1", estate::Become{}, [](const auto& /*outcome*/) {});
     client.flush();
     EXPECT_THAT(cluster.tandem({"query", sql}), fails_with("site/south-1"));
+    for (const rest::Request& request : {request_for(sql), rest::Request{.target = "/v1/states"}})
+        EXPECT_THAT(cluster.client().call(request, patience).body, HasSubstr("\n{\"end\":false,"));
     EXPECT_THAT(cluster.tandem({"query", sql, "--allow-waiting"}), prints("eco"));
     EXPECT_THAT([&] { client.query<ModeCount>(sql); }, testing::ThrowsMessage<ClientError>(HasSubstr("allow_waiting")));
 }

@@ -31,6 +31,10 @@ struct Throw {};
 TANDEM_FIELDS(Throw)
 struct Close {};
 TANDEM_FIELDS(Close)
+struct Notify {
+    std::string to;
+};
+TANDEM_FIELDS(Notify, to)
 
 struct Site {
     std::uint16_t feeder = 0;
@@ -59,6 +63,7 @@ struct Site {
     void on(tandem::Context& ctx, const Become& become);
     static void on(tandem::Context& /*ctx*/, const Throw& /*message*/) { throw std::runtime_error("as asked"); }
     static void on(tandem::Context& ctx, const Close& /*close*/) { ctx.exit(); }
+    static void on(tandem::Context& ctx, const Notify& notify) { ctx.send(notify.to, Close{}); }
 };
 TANDEM_FIELDS(Site, feeder, history, watts, serial, phase, is_dark, dark_since, mode, installed, checked, owner, note,
               volts, amps, place, depot, tariff, tags, billed, sampled, lag, period)
@@ -171,7 +176,7 @@ TANDEM_FIELDS(Purse, hinges, books, leather)
 
 template <class Purse>
 void define(tandem::Types& types) {
-    types.process<Site, Become, Throw, Close>("site");
+    types.process<Site, Become, Throw, Close, Notify>("site");
     auto purse = types.process<Purse, Open, Trade, Coins, Greeting>("purse");
     if constexpr (std::is_same_v<Purse, v3::Purse>) purse.template upgrade_from<v2::Purse>();
 }

@@ -198,6 +198,16 @@ TEST_F(InShard, InputsThatWaitAtAParkedProcessAreCountedWhateverTheFilter) {
     EXPECT_EQ(finish(begin("select count(*) as n from purse")), "{\"n\":0}\n");
 }
 
+TEST_F(InShard, SoAreMessagesFromOtherProcesses) {
+    start();
+    send("site/{a}1", estate::Become{});
+    log(event::Divergence{"site/{a}1", "it parks"});
+    EXPECT_EQ(finish(begin("select count(*) as n from site")), "{\"n\":1}\n");
+    send("site/{a}2", estate::Notify{"site/{a}1"});
+    for (int round = 0; round < 2; ++round, let_all_rest())
+        EXPECT_EQ(finish(begin("select count(*) as n from site")), "{\"n\":2}\n1 wait at site/{a}1");
+}
+
 TEST_F(InShard, AnEarlierStateIsReadAsTheDeployWillConvertItOrElseAwaited) {
     start();
     for (std::uint32_t number = 0; number < 5; ++number) send(estate::purse_name(number), estate::Open{number, false});

@@ -79,6 +79,92 @@ TEST(Oracle, RandomQueriesGiveWhatSqliteGivesOnAnExport) {
     EXPECT_GT(with_rows, 1000);
 }
 
+TEST(Oracle, ConditionsWithoutBracketsAreRefusedOrGroupedAsBySqlite) {
+    Random random(1);
+    Sites sites;
+    while (sites.all.size() < 40) sites.all.push_back(random_site(random));
+    const Sqlite sqlite(sites.exported());
+    const auto among = [&](std::vector<std::string> words) { return words[random() % words.size()]; };
+    const auto value = [&] { return among({"feeder", "phase", "is_dark", "0", "1", "(phase in (0, 1))"}); };
+    int answered = 0;
+    for (int round = 0; round < 3000 && !HasFailure(); ++round) {
+        std::string chain = among({"", "", "not ", "- "});
+        chain += round % 8 == 0 ? "owner like '%a%'" : value();
+        for (std::uint64_t links = 2 + random() % 2; links > 0; --links) {
+            const std::string link =
+                among({" = ", " <> ", " < ", " >= ", " + ", " * ", " = not ", " and ", " between 0 and ",
+                       " not between 1 and ", " in (0, 2)", " not in (1)", " is null", " is not null"});
+            chain += link + (link.ends_with(' ') ? value() : "");
+        }
+        const std::string sql = fmt::format("select _name as c0, {} as c1 from site", chain);
+        const std::string lines = sites.ask(sql);
+        if (lines.starts_with("refused")) continue;
+        sqlite.expect_same({sql, sql, false}, lines);
+        ++answered;
+    }
+    EXPECT_GT(answered, 1000);
+    EXPECT_THAT(sites.ask("select is_dark = phase between 1 and 5 from site"), HasSubstr("in brackets"));
+}
+
+}  // namespace
+
+struct Amount {
+    std::string digits;
+};
+
+}  // namespace tandem::oracle
+
+template <>
+struct tandem::SavedAs<tandem::oracle::Amount> {
+    static std::string save(const oracle::Amount& amount) { return amount.digits; }
+    static oracle::Amount load(const std::string& digits) { return {digits}; }
+};
+template <>
+struct std::numeric_limits<tandem::oracle::Amount> : std::numeric_limits<double> {};
+
+namespace tandem::oracle {
+
+enum class Supply : std::uint8_t { on, off };
+
+struct Account {
+    std::string owner;
+    Amount paid;
+    std::map<std::string, std::optional<Amount>> prices;
+    Time read;
+    std::chrono::local_time<std::chrono::microseconds> opens;
+    std::chrono::microseconds lag{};
+    estate::Mode mode{};
+    estate::Mode earlier_mode{};
+    Supply supply{};
+};
+TANDEM_FIELDS(Account, owner, paid, prices, read, opens, lag, mode, earlier_mode, supply)
+
+namespace {
+
+TEST(Language, ValuesThatOnlyLookAlikeAreNotCompared) {
+    detail::Describer describer;
+    describer.module().processes.push_back({.name = "account", .state = describer.type<Account>()});
+    describer.append_remarks();
+    const schema::Schema schema(encode_value(describer.module()));
+    const auto refusal_of = [&](const std::string& sql) -> std::string {
+        try {
+            std::ignore = query::sql::plan_query(sql, schema, {});
+            return "";
+        } catch (const query::Failure& failure) {
+            return failure.what();
+        }
+    };
+    for (const char* sql : {"select paid as p from account order by p", "select max(prices.day) from account",
+                            "select paid > '9' from account", "select paid in ('9.50') from account"})
+        EXPECT_THAT(refusal_of(sql), HasSubstr("saved as text")) << sql;
+    for (const std::string mixed : {"read < opens", "read - opens > 0", "lag + read > opens * 1"})
+        EXPECT_THAT(refusal_of("select " + mixed + " from account"), HasSubstr("different clocks")) << mixed;
+    EXPECT_THAT(refusal_of("select mode = supply from account"), HasSubstr("Supply"));
+    EXPECT_EQ(refusal_of("select paid, count(paid), max(owner) from account where paid like '9%' and "
+                         "mode = earlier_mode and read - read < opens - opens group by paid"),
+              "");
+}
+
 TEST(Language, NumbersAndTextAreReadInPlaceUnlessTheyAreSavedAsSomethingElse) {
     const schema::Schema& schema = estate_module()->schema();
     const auto is_placed = [&](const std::vector<query::FieldPath>& paths) {

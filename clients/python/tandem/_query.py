@@ -17,7 +17,8 @@ def _parse(text: bytes) -> tuple[list[Row], Row]:
     """Only the last line ends the answer, since a column may have any name."""
     rows: list[Row] = json.loads(b"[%b]" % text.rstrip().replace(b"\n", b","))
     last = dict(rows.pop())
-    if last.get("end") is not True or last["count"] != len(rows):
+    is_last = last.get("end") is True or "end" in last and "waiting_inputs" in last
+    if not is_last or last["count"] != len(rows):
         raise TandemError("unavailable", f"the answer broke off: {last.get('error', 'it has no end')}")
     return rows, last
 

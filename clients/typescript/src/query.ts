@@ -14,7 +14,7 @@ export interface QueryOptions {
 }
 
 interface LastLine {
-    end?: true;
+    end?: boolean;
     count?: number;
     error?: string;
     waiting_inputs?: number;
@@ -29,7 +29,8 @@ const silenceMs = 60_000;
 function parseAnswer(text: string): { rows: unknown[]; last: LastLine } {
     const rows = text.trimEnd().split("\n").map(parseJson);
     const last = rows.pop() as LastLine;
-    if (last.end !== true || last.count !== rows.length)
+    const isLast = last.end === true || (last.end === false && last.waiting_inputs !== undefined);
+    if (!isLast || last.count !== rows.length)
         throw new Error(`the answer broke off: ${last.error ?? "it has no end"}`);
     return { rows, last };
 }

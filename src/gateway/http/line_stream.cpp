@@ -56,7 +56,7 @@ void LineStream::end(std::uint64_t count, const query::WaitingInputs& waiting) {
     const std::string lack = waiting.count == 0 ? ""
                                                 : fmt::format(R"(,"waiting_inputs":{},"waiting_at":{})", waiting.count,
                                                               json_string(waiting.at));
-    end_with(fmt::format(R"({{"end":true,"count":{}{}}})", count, lack));
+    end_with(fmt::format(R"({{"end":{},"count":{}{}}})", waiting.count == 0, count, lack));
 }
 
 void LineStream::break_off(std::string_view why, Status status) {

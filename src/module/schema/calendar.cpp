@@ -49,7 +49,7 @@ std::string spell_date(const Type& type, std::uint64_t bits) {
 }
 
 // It reads loosely, and then takes only the one spelling that it would write.
-std::uint64_t parse_date(const Type& type, std::string_view text) {
+std::uint64_t read_spelt_date(const Type& type, std::string_view text) {
     std::string_view rest = text;
     if (is<chrono::month_day>(type)) rest.remove_prefix(std::min<std::size_t>(2, rest.size()));
     const int year = is<chrono::month_day>(type) ? 0 : take_number(rest);
@@ -60,6 +60,11 @@ std::uint64_t parse_date(const Type& type, std::string_view text) {
         const std::string example = spell_date(type, bits_of(chrono::year(2027) / 1 / 15));
         throw BadValue(fmt::format("{} is not written like \"{}\"", in_quotes(text), example));
     }
+    return bits;
+}
+
+std::uint64_t parse_date(const Type& type, std::string_view text) {
+    const std::uint64_t bits = read_spelt_date(type, text);
     require_in_calendar(type, bits);
     return bits;
 }

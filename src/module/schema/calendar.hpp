@@ -14,6 +14,9 @@ inline bool is_calendar(const Type& type) {
 bool is_date(const Type& type);
 std::string spell_date(const Type& type, std::uint64_t bits);
 
+// Of any text that `spell_date` gives, whether the calendar has it or not. Throws BadValue.
+std::uint64_t read_spelt_date(const Type& type, std::string_view text);
+
 // These throw BadValue unless the calendar has it. Zero passes, since that is what a field holds until it is set.
 std::uint64_t parse_date(const Type& type, std::string_view text);
 void require_in_calendar(const Type& type, std::uint64_t bits);

@@ -77,10 +77,21 @@ Floating floating_from(std::string_view text, const Type& type) {
     return value;
 }
 
+double not_finite_from(std::string_view text) {
+    if (text == "NaN") return std::numeric_limits<double>::quiet_NaN();
+    if (text == "Infinity") return std::numeric_limits<double>::infinity();
+    if (text == "-Infinity") return -std::numeric_limits<double>::infinity();
+    throw BadValue(fmt::format("expected a number, found the string {}", in_quotes(text)));
+}
+
 class JsonDecoder {
 public:
     JsonDecoder(const Schema& schema, std::string_view json, Path& path, Buffer& out)
-        : schema_(schema), json_(json, max_input_depth), path_(path), out_(out), start_(out.size()) {}
+        : schema_(schema),
+          json_(json, path.origin() == Origin::client ? max_input_depth : max_trusted_depth),
+          path_(path),
+          out_(out),
+          start_(out.size()) {}
 
     void skip_unknown_fields() { skips_unknown_fields_ = true; }
     void handle(Handling handling) { handling_ = handling; }
@@ -115,10 +126,10 @@ private:
         if (const Enum* const named = schema_.enum_of(id)) {
             const bool by_name = json_.peek() == JsonKind::string;
             const std::uint64_t bits = by_name ? number_named(*named, json_.string()) : integer(type);
-            require_enumerator(schema_, *named, bits);
+            require_listed(id, bits);
             write_integer(out_, type, width, bits);
         } else if (is_integer(type) && is_calendar(type)) {
-            write_integer(out_, type, width, calendar(type));
+            write_integer(out_, type, width, calendar(id));
         } else if (is_integer(type)) {
             write_integer(out_, type, width, integer(type));
         } else if (type.kind == Kind::floating) {
@@ -167,13 +178,18 @@ private:
         return *bits;
     }
 
-    std::uint64_t calendar(const Type& type) {
-        if (is_date(type)) {
-            expect(JsonKind::string, type);
-            return parse_date(type, json_.string());
-        }
-        const std::uint64_t bits = integer(type);
-        require_in_calendar(type, bits);
+    // Only a module's own code may give a field a number that its enum or the calendar lacks.
+    void require_listed(TypeId id, std::uint64_t bits) const {
+        if (path_.origin() == Origin::module) return;
+        if (const Enum* const named = schema_.enum_of(id)) require_enumerator(schema_, *named, bits);
+        if (is_calendar(schema_.type(id))) require_in_calendar(schema_.type(id), bits);
+    }
+
+    std::uint64_t calendar(TypeId id) {
+        const Type& type = schema_.type(id);
+        if (is_date(type)) expect(JsonKind::string, type);
+        const std::uint64_t bits = is_date(type) ? read_spelt_date(type, json_.string()) : integer(type);
+        require_listed(id, bits);
         return bits;
     }
 
@@ -194,8 +210,10 @@ private:
     }
 
     void floating(const Type& type) {
-        expect(JsonKind::number, type);
-        const std::string_view text = json_.number();
+        const bool is_spelt = path_.origin() == Origin::module && json_.peek() == JsonKind::string;
+        if (!is_spelt) expect(JsonKind::number, type);
+        const std::string_view text = is_spelt ? json_.string() : json_.number();
+        if (is_spelt) return write_floating(out_, type, not_finite_from(text));
         write_floating(
             out_, type,
             type.size == sizeof(float) ? floating_from<float>(text, type) : floating_from<double>(text, type));
@@ -340,14 +358,14 @@ private:
     }
 
     [[nodiscard]] std::uint64_t integer_key(TypeId id, std::string_view key) const {
-        if (is_date(schema_.type(id))) return parse_date(schema_.type(id), key);
-        const std::optional<std::uint64_t> bits = integer_in_range(key, schema_.type(id));
-        if (bits && is_calendar(schema_.type(id))) require_in_calendar(schema_.type(id), *bits);
-        if (const Enum* const named = schema_.enum_of(id)) {
-            if (!bits) return number_named(*named, key);
-            require_enumerator(schema_, *named, *bits);
+        const Type& type = schema_.type(id);
+        const std::optional<std::uint64_t> bits =
+            is_date(type) ? read_spelt_date(type, key) : integer_in_range(key, type);
+        if (bits) {
+            require_listed(id, *bits);
+            return *bits;
         }
-        if (bits) return *bits;
+        if (const Enum* const named = schema_.enum_of(id)) return number_named(*named, key);
         throw BadValue(fmt::format("the key {} is not a valid {}", in_quotes(key), describe(schema_.type(id))));
     }
 
@@ -374,6 +392,11 @@ Problem message_from_json(const Schema& schema, const Message& message, std::str
         decoder.handle(handling);
         decoder.message(message);
     });
+}
+
+Problem shown_value_from_json(const Schema& schema, const Message& message, std::string_view json, Buffer& out) {
+    Path path(Origin::module);
+    return attempt(message.name, path, out, [&] { JsonDecoder(schema, json, path, out).message(message); });
 }
 
 Problem reply_from_json(const Schema& schema, const Message& message, std::string_view json, Buffer& out) {

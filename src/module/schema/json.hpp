@@ -22,6 +22,11 @@ enum class Handling : bool { strict, lenient };
 // The same for an outside service's answer, which may have fields that the module has no use for, or be blank.
 [[nodiscard]] Problem reply_from_json(const Schema& schema, const Message& message, std::string_view json, Buffer& out);
 
+// The same for what the functions below have written. It may hold anything that a module's own values can: deep
+// nesting, an infinity, a number that its enum lacks, or a date that the calendar does.
+[[nodiscard]] Problem shown_value_from_json(const Schema& schema, const Message& message, std::string_view json,
+                                            Buffer& out);
+
 // These write valid JSON on one line, whatever the strings and numbers hold. An enumerator gets the number that it has
 // in `current`, if that is given, since that is how a reader will take it. One that `current` lacks is given by name.
 // `value` has no fingerprint: it is a process's state or a message's body.

@@ -5,6 +5,7 @@
 #include <charconv>
 #include <cmath>
 #include <numeric>
+#include <tandem/describer.hpp>
 
 #include "module/schema/calendar.hpp"
 #include "module/schema/enums.hpp"
@@ -97,6 +98,12 @@ std::string excerpt_of(const Expression& expression) {
                     excerpt_of(left), excerpt_of(right)));
 }
 
+void require_one_clock(const Expression& left, const Measure& one, const Expression& right, const Measure& other) {
+    if (!one.clock || !other.clock || one.clock == other.clock) return;
+    throw Failure(fmt::format("{} and {} are times of different clocks, as a local time and one in UTC are",
+                              excerpt_of(left), excerpt_of(right)));
+}
+
 std::optional<std::int64_t> factor_in(const Expression& expression) {
     if (expression.kind != Expression::Kind::number) return std::nullopt;
     const char* const last = expression.word.data() + expression.word.size();
@@ -114,8 +121,10 @@ Measure measure_of(Op op, const Expression& operation, const Measure& left, cons
         return left.units.empty() ? right.multiplied(factor_in(operands[0])) : Measure{};
     }
     if (op == Op::divide && right.units.empty()) return left.divided(factor_in(operands[1]));
-    const std::optional<Measure> shared = shared_measure(left, right);
+    require_one_clock(operands[0], left, operands[1], right);
+    std::optional<Measure> shared = shared_measure(left, right);
     if (!shared) refuse_unlike_units(operands[0], operands[1]);
+    if (op == Op::subtract && right.clock) shared->clock.reset();
     return op == Op::divide ? Measure{} : *shared;
 }
 
@@ -244,6 +253,7 @@ Bound Binder::bind_field(const Expression& field) {
     if (cell == fields_.end()) cell = fields_.insert(cell, path);
     Bound bound{add({Op::cell, static_cast<std::uint32_t>(cell - fields_.begin())}), form_of(id)};
     if (const std::optional<Unit> unit = unit_of(schema_.type(id))) bound.measure.units = {*unit};
+    if (schema_.type(id).name.ends_with("since the epoch")) bound.measure.clock = schema_.clock_of(id);
     return bound;
 }
 
@@ -257,6 +267,17 @@ std::string Binder::describe(const Expression& expression, const Form& form) con
 void Binder::require_comparable(const Expression& expression, const Bound& bound, std::string_view user) const {
     if (bound.form.sort == Sort::composite)
         throw Failure(fmt::format("{} needs a single value, but {}", user, describe(expression, bound.form)));
+}
+
+void Binder::require_ordered(const Expression& expression, const Bound& bound, std::string_view user) const {
+    require_comparable(expression, bound, user);
+    const auto is_remark_on_it = [&](const description::Part& remark) {
+        return remark.type == bound.form.type && remark.name == detail::number_as_text_remark;
+    };
+    if (std::ranges::none_of(schema_.remarks(), is_remark_on_it)) return;
+    throw Failure(fmt::format(
+        "{} cannot use {}, which is a number that is saved as text. Keep it in an integer field too, such as its cents",
+        user, excerpt_of(expression)));
 }
 
 TermId Binder::bind_condition(const Expression& expression, std::string_view user) {
@@ -286,7 +307,7 @@ Bound Binder::bind_call(const Expression& call) {
         return {aggregate(Function::avg, averaged), {Sort::real}, averaged.measure};
     }
     const Bound bound = call.word == "sum" ? bind_number(argument, "sum") : bind(argument);
-    require_comparable(argument, bound, call.word);
+    require_ordered(argument, bound, call.word);
     return {aggregate(call.word == "sum"   ? Function::sum
                       : call.word == "min" ? Function::min
                                            : Function::max,
@@ -342,8 +363,14 @@ TermId Binder::compare(std::string_view word, const Expression& left, Bound one,
 }
 
 void Binder::make_alike(const Expression& left, Bound& one, const Expression& right, Bound& other) {
-    require_comparable(left, one, "a comparison");
-    require_comparable(right, other, "a comparison");
+    require_ordered(left, one, "a comparison");
+    require_ordered(right, other, "a comparison");
+    require_one_clock(left, one.measure, right, other.measure);
+    const auto enum_in = [&](const Form& form) { return form.type ? schema_.enum_of(*form.type) : nullptr; };
+    if (schema::have_other_enumerators(enum_in(one.form), enum_in(other.form))) {
+        throw Failure(fmt::format("cannot compare them: {} is a {}, and {} is a {}", excerpt_of(left),
+                                  enum_in(one.form)->name, excerpt_of(right), enum_in(other.form)->name));
+    }
     read_as(one.form, right, other);
     read_as(other.form, left, one);
     if (one.form.sort == Sort::null || other.form.sort == Sort::null) return;

@@ -41,6 +41,8 @@ public:
     // The fields for which a star stands.
     [[nodiscard]] std::vector<Expression> expand(const Expression& star) const;
     void require_comparable(const Expression& expression, const Bound& bound, std::string_view user) const;
+    // Whether its values also sort and compare as what they stand for.
+    void require_ordered(const Expression& expression, const Bound& bound, std::string_view user) const;
 
     [[nodiscard]] const Node& node(TermId id) const { return nodes_[id]; }
     [[nodiscard]] bool has_aggregates() const { return has_aggregates_; }

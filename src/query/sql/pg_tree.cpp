@@ -90,6 +90,10 @@ PgTree with_stand_ins(const std::string& text) {
         if (token.token == PG_QUERY__TOKEN__UIDENT) throw Failure("a name with U& is not supported in a query");
         const auto start = static_cast<std::size_t>(token.start);
         const std::string_view word = std::string_view(text).substr(start, token.end - token.start);
+        if (word == "(" || word == ")") {
+            const std::size_t location = tree.text.size() + start - copied;
+            tree.brackets.emplace_back(location, tree.open_brackets_at(location) + (word == "(" ? 1 : -1));
+        }
         const bool is_keyword = token.keyword_kind != PG_QUERY__KEYWORD_KIND__NO_KEYWORD;
         const bool is_called = place + 1 < tokens.size() && int{tokens[place + 1]->token} == '(';
         const bool is_name = !is_called && (is_keyword ? expects_name : token.token == PG_QUERY__TOKEN__IDENT);
@@ -121,6 +125,11 @@ PgTree parse_with_postgres(std::string_view text) {
     tree.result.reset(pg_query__parse_result__unpack(nullptr, message.len, bytes_of(message)),
                       [](PgQuery__ParseResult* result) { pg_query__parse_result__free_unpacked(result, nullptr); });
     return tree;
+}
+
+int PgTree::open_brackets_at(std::size_t location) const {
+    const auto after = std::ranges::lower_bound(brackets, location, {}, &std::pair<std::size_t, int>::first);
+    return after == brackets.begin() ? 0 : std::prev(after)->second;
 }
 
 std::string PgTree::as_written(const std::string& name, std::optional<std::size_t> location) const {

@@ -14,9 +14,11 @@ namespace tandem::query::sql {
 // stand-in for each.
 struct PgTree {
     std::shared_ptr<PgQuery__ParseResult> result;
-    std::string text;                // With the stand-ins.
-    std::vector<std::string> names;  // For which they stand.
+    std::string text;                                   // With the stand-ins.
+    std::vector<std::string> names;                     // For which they stand.
+    std::vector<std::pair<std::size_t, int>> brackets;  // Where each is in that text, and how many are open after it.
 
+    [[nodiscard]] int open_brackets_at(std::size_t location) const;
     // From a name in the tree. One that is an unreserved keyword has no stand-in, and needs its `location`.
     [[nodiscard]] std::string as_written(const std::string& name, std::optional<std::size_t> location = {}) const;
 };

@@ -102,7 +102,8 @@ private:
             place = find_name(aliases_, key.path[0]);
         }
         const Bound bound = place ? outputs_[*place] : binder_.bind(key);
-        binder_.require_comparable(key, bound, clause);
+        clause == "order by" ? binder_.require_ordered(key, bound, clause)
+                             : binder_.require_comparable(key, bound, clause);
         return bound.term;
     }
 

@@ -62,13 +62,13 @@ std::string last_name(Nodes names) {
     return names.back()->string->sval;
 }
 
-Expression operation(std::string word, std::vector<Expression> operands) {
-    return {Kind::operation, std::move(word), std::move(operands)};
+Expression operation(std::string word, std::vector<Expression> operands, int location) {
+    return {Kind::operation, std::move(word), std::move(operands), {}, static_cast<std::size_t>(location)};
 }
 
 Expression negated_if(bool is_negated, Expression expression) {
     if (!is_negated) return expression;
-    Expression negation = operation("not", {});
+    Expression negation = operation("not", {}, static_cast<int>(expression.location));
     negation.operands.push_back(std::move(expression));
     return negation;
 }
@@ -123,8 +123,8 @@ Expression like_of(const PgQuery__AExpr& like) {
     const PgQuery__FuncCall* const call =
         like.rexpr->node_case == PG_QUERY__NODE__NODE_FUNC_CALL ? like.rexpr->func_call : nullptr;
     if (call == nullptr || last_name({call->funcname, call->n_funcname}) != "like_escape" || call->n_args != 2)
-        return operation("like", expressions_of(std::array{like.lexpr, like.rexpr}));
-    return operation("like", expressions_of(std::array{like.lexpr, call->args[0], call->args[1]}));
+        return operation("like", expressions_of(std::array{like.lexpr, like.rexpr}), like.location);
+    return operation("like", expressions_of(std::array{like.lexpr, call->args[0], call->args[1]}), like.location);
 }
 
 Expression operation_of(const PgQuery__AExpr& applied) {
@@ -137,14 +137,14 @@ Expression operation_of(const PgQuery__AExpr& applied) {
             refuse_if(
                 std::ranges::count(operators, name) == 0 || (applied.lexpr == nullptr && name != "-" && name != "+"),
                 "the operator " + name);
-            return operation(name, operands());
+            return operation(name, operands(), applied.location);
         case PG_QUERY__A__EXPR__KIND__AEXPR_IN:
-            return negated_if(name != "=", operation("in", operands()));
+            return negated_if(name != "=", operation("in", operands(), applied.location));
         case PG_QUERY__A__EXPR__KIND__AEXPR_LIKE:
             return negated_if(name != "~~", like_of(applied));
         case PG_QUERY__A__EXPR__KIND__AEXPR_BETWEEN:
         case PG_QUERY__A__EXPR__KIND__AEXPR_NOT_BETWEEN:
-            return negated_if(name != "BETWEEN", operation("between", operands()));
+            return negated_if(name != "BETWEEN", operation("between", operands(), applied.location));
         case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY:
         case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ALL:
             unsupported("any or all");
@@ -190,14 +190,15 @@ Expression expression_of(const Node& node) {
         case PG_QUERY__NODE__NODE_FUNC_CALL:
             return call_of(*node.func_call);
         case PG_QUERY__NODE__NODE_NULL_TEST:
-            return negated_if(node.null_test->nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NOT_NULL,
-                              operation("is null", expressions_of({&node.null_test->arg, 1})));
+            return negated_if(
+                node.null_test->nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NOT_NULL,
+                operation("is null", expressions_of({&node.null_test->arg, 1}), node.null_test->location));
         case PG_QUERY__NODE__NODE_BOOL_EXPR: {
             const PgQuery__BoolExpr& logic = *node.bool_expr;
             const char* const word = logic.boolop == PG_QUERY__BOOL_EXPR_TYPE__AND_EXPR  ? "and"
                                      : logic.boolop == PG_QUERY__BOOL_EXPR_TYPE__OR_EXPR ? "or"
                                                                                          : "not";
-            return operation(word, expressions_of({logic.args, logic.n_args}));
+            return operation(word, expressions_of({logic.args, logic.n_args}), logic.location);
         }
         default:
             unsupported(node);
@@ -239,22 +240,58 @@ Ordering ordering_of(const PgQuery__SortBy& by) {
     return ordering;
 }
 
-void restore_names(const PgTree& tree, Expression& expression) {
-    for (std::optional<std::size_t> location = expression.location; std::string & step : expression.path)
-        step = tree.as_written(step, std::exchange(location, std::nullopt));
-    for (Expression& operand : expression.operands) restore_names(tree, operand);
+// The word of an `in`, `between`, `like` or `is null`, which may have its own `not`. Empty for anything else.
+std::string_view test_in(const Expression& expression) {
+    if (expression.kind != Kind::operation) return {};
+    if (expression.word == "not")
+        return expression.operands[0].location == expression.location ? test_in(expression.operands[0]) : "";
+    const std::string& word = expression.word;
+    return word == "in" || word == "between" || word == "like" || word == "is null" ? std::string_view(word) : "";
 }
 
-void restore_names(const PgTree& tree, Select& select) {
+bool is_infix(const Expression& expression) {
+    return expression.kind == Kind::operation && expression.operands.size() == 2 &&
+           expression.word.find_first_of("+-*/%=<>") == 0;
+}
+
+// In SQLite those four bind as `=` does, but in PostgreSQL `is null` binds more loosely and the others more tightly. A
+// query must not depend on which of the two its author has in mind.
+void require_one_reading(const PgTree& tree, const Expression& outer) {
+    if (!is_infix(outer)) return;
+    const auto is_bare = [&](const Expression& inner) {
+        return tree.open_brackets_at(inner.location) == tree.open_brackets_at(outer.location);
+    };
+    const auto refuse_if_bare_test = [&](const Expression& inner) {
+        if (test_in(inner).empty() || !is_bare(inner)) return;
+        throw Failure(fmt::format("databases differ on whether {} or {} binds first: put one of them in brackets",
+                                  outer.word, test_in(inner)));
+    };
+    // The bracket of its list ends an `in`.
+    if (outer.word != "=" && outer.word != "<>" && test_in(outer.operands[0]) != "in")
+        refuse_if_bare_test(outer.operands[0]);
+    const Expression* first = &outer.operands[1];
+    while (is_infix(*first) && is_bare(*first)) first = first->operands.data();
+    refuse_if_bare_test(*first);
+}
+
+// With what the tree does not have: the brackets, and the names as they were written.
+void finish_reading(const PgTree& tree, Expression& expression) {
+    require_one_reading(tree, expression);
+    for (std::optional<std::size_t> location = expression.location; std::string & step : expression.path)
+        step = tree.as_written(step, std::exchange(location, std::nullopt));
+    for (Expression& operand : expression.operands) finish_reading(tree, operand);
+}
+
+void finish_reading(const PgTree& tree, Select& select) {
     select.table = tree.as_written(select.table);
     select.table_alias = tree.as_written(select.table_alias);
     for (auto& [expression, alias] : select.outputs) {
-        restore_names(tree, expression);
+        finish_reading(tree, expression);
         alias = tree.as_written(alias);
     }
-    if (select.where) restore_names(tree, *select.where);
-    for (Expression& key : select.group_by) restore_names(tree, key);
-    for (Ordering& ordering : select.order_by) restore_names(tree, ordering.expression);
+    if (select.where) finish_reading(tree, *select.where);
+    for (Expression& key : select.group_by) finish_reading(tree, key);
+    for (Ordering& ordering : select.order_by) finish_reading(tree, ordering.expression);
 }
 
 std::string spell_operand(const Expression& operand) {
@@ -296,7 +333,7 @@ Select parse(std::string_view text) {
     for (const Node* const by : Nodes(select.sort_clause, select.n_sort_clause))
         parsed.order_by.push_back(ordering_of(*by->sort_by));
     if (select.limit_count != nullptr) parsed.limit = expression_of(*select.limit_count);
-    restore_names(tree, parsed);
+    finish_reading(tree, parsed);
     return parsed;
 }
 

@@ -23,7 +23,7 @@ struct Expression {
     std::string word;
     std::vector<Expression> operands;
     std::vector<std::string> path;
-    std::size_t location = 0;  // Of the path, for the parser alone.
+    std::size_t location = 0;  // Of the path or the operator, for the parser alone.
 };
 
 struct Output {

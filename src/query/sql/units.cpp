@@ -12,7 +12,7 @@ namespace {
 // A reading that is left out can only lead to a refusal.
 Measure scaled_measure(const Measure& before, std::int64_t Unit::*part, std::optional<std::int64_t> by) {
     constexpr std::size_t most_units = 16;
-    Measure after{before.units, /*is_scaled=*/true};
+    Measure after{before.units, /*is_scaled=*/true, before.clock};
     for (Unit unit : before.units) {
         if (!by || *by <= 1 || __builtin_mul_overflow(unit.*part, *by, &(unit.*part))) continue;
         const std::int64_t common = std::gcd(unit.seconds, unit.counts);
@@ -45,7 +45,7 @@ Measure Measure::divided(std::optional<std::int64_t> by) const {
 
 std::optional<Measure> shared_measure(const Measure& one, const Measure& other) {
     if (one.units.empty() || other.units.empty()) return one.units.empty() ? other : one;
-    Measure shared{one.units, one.is_scaled && other.is_scaled};
+    Measure shared{one.units, one.is_scaled && other.is_scaled, one.clock ? one.clock : other.clock};
     std::erase_if(shared.units, [&](Unit unit) { return std::ranges::count(other.units, unit) == 0; });
     return shared.units.empty() ? std::nullopt : std::optional(shared);
 }

@@ -23,13 +23,14 @@ struct Measure {
     // None for a plain number. `lag * 1000` has two, since it may be a longer time or the same in a finer unit.
     std::vector<Unit> units;
     bool is_scaled = false;
+    std::optional<std::string_view> clock;  // Of a time, as Schema::clock_of gives it.
 
     // `by` is empty unless the factor is written as a whole number.
     [[nodiscard]] Measure multiplied(std::optional<std::int64_t> by) const;
     [[nodiscard]] Measure divided(std::optional<std::int64_t> by) const;
 };
 
-// That of their sum. Empty if they have no unit in common.
+// That of their sum, if their clocks agree. Empty if they have no unit in common.
 std::optional<Measure> shared_measure(const Measure& one, const Measure& other);
 
 }  // namespace tandem::query::sql

@@ -7,6 +7,21 @@ namespace tandem::runtime {
 using query::Failure;
 using query::Fault;
 
+namespace {
+
+// A message is in no state while it travels. But one that waits for an operator may be missing from every answer for
+// days, just as an input is.
+std::uint64_t count_waiting(const Ties& ties) {
+    if (!ties.parked || ties.parked->ends_by_itself()) return ties.acknowledged_inputs();
+    constexpr std::size_t most_looked_at = 1000;  // More may lie on disk, and few of them are timers.
+    if (ties.mail.size() > most_looked_at) return ties.mail.size();
+    std::uint64_t messages = 0;
+    ties.mail.for_each([&](const Event& mail) { messages += mail.is_from_process() ? 1 : 0; });
+    return ties.acknowledged_inputs() + messages;
+}
+
+}  // namespace
+
 // Once some shard has switched to a module, all the others are prepared for it. So no state is later than the plan.
 QueryRun::QueryRun(const ShardState& shard, ByteView plan, query::SharedBytes held)
     : shard_(shard), allowance_(std::move(held), query::limits::in_node) {
@@ -64,8 +79,8 @@ void QueryRun::prefetch_state(std::size_t place) const {
 void QueryRun::read(std::size_t place, Visited& visited) {
     unread_.erase(place);
     const Ties* const ties = visited.process == nullptr ? nullptr : visited.process->ties.get();
-    if (ties != nullptr && ties->acknowledged_inputs() != 0)
-        part_->waiting().add(ties->acknowledged_inputs(), visited.name);
+    if (const std::uint64_t waiting = ties == nullptr ? 0 : count_waiting(*ties); waiting != 0)
+        part_->waiting().add(waiting, visited.name);
     const query::Row row{visited.name, cells_};
     if (visited.type == nullptr || !part_->passes_by_name(row)) return;
     if (!plan_.fields.empty()) read_cells(visited);
