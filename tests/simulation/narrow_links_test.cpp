@@ -89,13 +89,15 @@ TEST(NarrowLinks, ToABackupThatCatchesUpDelayNoVerdictOnAFailedHandler) {
 }
 
 TEST(KnownBugNarrowLinks, ABurstInTheLogHoldsUpNoOtherProcessForFiveSeconds) {
-    Options options = one_shard_on_narrow_links(2);
-    options.link_bytes_per_second /= 4;
-    options.lane_tuning.entry_bytes = 1;
-    Story story(options);
-    story.workload.start();
-    log_a_burst(story, 4);
-    KNOWN_BUG(EXPECT_LT(story.finish_however_long_clients_wait(), 5s));
+    for (const std::size_t megabytes : {4, 5, 6}) {
+        Options options = one_shard_on_narrow_links(2);
+        options.link_bytes_per_second /= 4;
+        options.lane_tuning.entry_bytes = 1;
+        Story story(options);
+        story.workload.start();
+        log_a_burst(story, megabytes);
+        if (KNOWN_BUG(EXPECT_LT(story.finish_however_long_clients_wait(), 5s) << megabytes)) return;
+    }
 }
 
 // Each input causes some six messages, and the shard takes inputs for longer than its channel keeps up with those.

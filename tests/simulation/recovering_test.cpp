@@ -316,6 +316,7 @@ void forget_past_drops(Cluster& cluster) {
     cluster.map_store().try_swap(leader, *cluster.host(leader), version,
                                  std::make_shared<std::string>(encode_map(map)));
     ASSERT_TRUE(cluster.run_until([&] { return cluster.map().since_10().past_drops.empty(); }));
+    cluster.run_for(1s);  // A blackout goes on from the boxes' disks.
 }
 
 void set_back_past_a_dropped_field(bool is_remembered, bool& is_parked) {
@@ -327,6 +328,7 @@ void set_back_past_a_dropped_field(bool is_remembered, bool& is_parked) {
     if (!is_remembered) forget_past_drops(disaster.cluster);
     disaster.lose(0, earlier);
     disaster.recover();
+    ASSERT_EQ(disaster.cluster.map().since_10().past_drops.empty(), !is_remembered);
     disaster.client.call(0, request::Read{"cell/a"}, [&](const answer::Any& answer) {
         is_parked = static_cast<bool>(std::get<answer::State>(answer).process.parked);
     });
