@@ -14,8 +14,14 @@ constexpr Protocol furthest_numbers = protocol_of_0_7_1;
 // After the upgrade, copies compare their whole states.
 constexpr Protocol levelled_copies = protocol_of_0_7_1;
 
-// A due timer that waits in the mail keeps its id, so that a restore can make it a timer again.
-constexpr Protocol timers_keep_ids = protocol_of_0_7_1;
+// A process's timers and mail take turns, and a timer that waits stays a timer (runtime/flow/turn_order.hpp).
+constexpr Protocol turn_order = protocol_of_0_7_1;
+
+// An input that would wait in the mail is not taken while a deploy is coming that could not take it.
+constexpr Protocol inputs_before_deploys = protocol_of_0_7_1;
+
+// A listing can have the processes that only their mail keeps alive.
+constexpr Protocol listed_mail = protocol_of_0_7_1;
 
 // The tables that a recovery gave to a held shard do not make it too used for a restore.
 constexpr Protocol restores_after_recoveries = protocol_of_0_7_1;
@@ -51,6 +57,9 @@ constexpr Protocol portable_keys = protocol_of_0_7_1;
 
 // A process's record says how many of the inputs in its mail are unacknowledged.
 constexpr Protocol saved_queued_inputs = protocol_of_0_7_1;
+
+// The map says in which version it came to this protocol.
+constexpr Protocol dated_upgrades = protocol_of_0_7_1;
 
 // A primary goes on committing while it claims its next term.
 constexpr Protocol renewals = protocol_of_0_7_1;

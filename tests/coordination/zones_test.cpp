@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/box_ids.hpp"
+#include "cluster/coordinator/changes.hpp"
 #include "coordination/placed_map.hpp"
 
 namespace tandem {
@@ -54,6 +55,31 @@ TEST(ThreeZones, HoldTwoTwoAndOneWithAnExecutingMemberInEach) {
             EXPECT_THAT(held.substr(0, 3), testing::UnorderedElementsAre('a', 'b', 'c')) << zones;
             EXPECT_NE(held[3], held[4]) << zones;
         }
+    }
+}
+
+TEST(ThreeZones, KeepTheirMembersThroughAnUpgrade) {
+    for (const Protocol founded_with : {oldest_protocol, protocol_of_0_7}) {
+        Map map = placed_in("aaabbbccc", 36);
+        map.protocol = founded_with;
+        for (Box& box : map.boxes) box.equipment.protocol = newest_protocol;
+        const auto orders = [&] {
+            Placement placement(24);
+            while (!placement.follow(map)) {
+            }
+            std::vector<BoxId> boxes;
+            for (ShardId shard = 0; shard < map.shard_count(); ++shard) {
+                placement.walk(shard, [&](BoxId box) {
+                    boxes.push_back(box);
+                    return true;
+                });
+            }
+            return boxes;
+        };
+        const std::vector<BoxId> before = orders();
+        ASSERT_EQ(apply_change(map, change::Upgrade{}), std::nullopt);
+        ASSERT_EQ(map.protocol, newest_protocol);
+        EXPECT_EQ(orders(), before) << founded_with;
     }
 }
 

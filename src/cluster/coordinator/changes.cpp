@@ -6,6 +6,7 @@
 
 #include "base/hash.hpp"
 #include "base/protocol_11.hpp"
+#include "base/protocol_12.hpp"
 #include "cluster/coordinator/making.hpp"
 #include "cluster/health.hpp"
 #include "cluster/map/branching.hpp"
@@ -80,8 +81,9 @@ Refusal make(Map& map, const change::Upgrade& /*upgrade*/) {
         return fmt::format("these boxes have not been started with the new program yet: {}", fmt::join(behind, ", "));
     }
     if (newest <= map.protocol) return std::nullopt;
-    map.protocol = newest;
-    if (map.protocol >= since::bases_at_upgrades) map.since_11().upgraded_in = map.version;
+    // Placement goes by this, so it must stay zero in a cluster that was founded later.
+    if (std::exchange(map.protocol, newest) < since::bases_at_upgrades) map.since_11().upgraded_in = map.version;
+    if (map.protocol >= since::dated_upgrades) map.since_12().upgraded_in = map.version;
     begin_first_branch(map);
     return std::nullopt;
 }

@@ -171,10 +171,16 @@ struct ExposedBox {
     friend bool operator==(const ExposedBox&, const ExposedBox&) = default;
 };
 
+// A coordinator of 0.7.0 would drop this, so it keeps its defaults until the upgrade.
+struct MapOfProtocol12 {
+    std::uint64_t upgraded_in = 0;  // The version that last raised the protocol. Zero in a cluster that never has.
+    friend bool operator==(const MapOfProtocol12&, const MapOfProtocol12&) = default;
+};
+
 // A coordinator of 0.6.1 would drop this, so it keeps its defaults until the upgrade.
 struct MapOfProtocol11 {
     std::vector<TokenOwner> token_owners;
-    std::uint64_t upgraded_in = 0;  // The version that last raised the protocol. Zero in a cluster that never has.
+    std::uint64_t upgraded_in = 0;  // The version that left protocol 10. Zero in a cluster that was founded later.
     GuardedNames guarded;
     std::vector<BackupPlace> backup_places;  // Oldest first.
     std::vector<ExposedBox> exposed_boxes;
@@ -183,6 +189,7 @@ struct MapOfProtocol11 {
     std::uint64_t ids_above = 0;   // By an operator's word, later plain ids exceed this.
     std::vector<TokenShare> token_shares;
     std::optional<Login> login;
+    wire::Tail<MapOfProtocol12> since_12;
     friend bool operator==(const MapOfProtocol11&, const MapOfProtocol11&) = default;
 };
 
@@ -289,6 +296,8 @@ struct Map {
     [[nodiscard]] MapOfProtocol10& since_10() { return later.since_9.since_10; }
     [[nodiscard]] const MapOfProtocol11& since_11() const { return since_10().since_11; }
     [[nodiscard]] MapOfProtocol11& since_11() { return since_10().since_11; }
+    [[nodiscard]] const MapOfProtocol12& since_12() const { return since_11().since_12; }
+    [[nodiscard]] MapOfProtocol12& since_12() { return since_11().since_12; }
     // Null if none is set.
     [[nodiscard]] const Login* login() const {
         const std::optional<Login>& set = since_11().login;

@@ -126,7 +126,7 @@ void post_branch(Exchange& exchange) {
 void post_upgrade(Exchange& exchange) {
     make_change(exchange, change::Upgrade{}, [](const Map& map) {
         json::object answer{{"status", "upgraded"}, {"protocol", map.protocol}};
-        const std::uint64_t upgraded_in = map.since_11().upgraded_in;
+        const std::uint64_t upgraded_in = std::max(map.since_11().upgraded_in, map.since_12().upgraded_in);
         if (upgraded_in == 0) return answer;
         std::uint32_t ordered = 0;
         ErasureNumber latest = 0;
