@@ -97,9 +97,12 @@ struct ForgetProducer {
 };
 
 // For every shard; merge the answers and keep the first `limit`. Answered by Processes.
+// The last, from `since::listed_mail` on, adds those that have yet to start and have mail that may start them.
+enum class Listed : std::uint8_t { shown, parked, alive };
+
 struct List {
     ByteView prefix;  // Of the name, such as "meter/".
-    bool parked_only = false;
+    Listed which = Listed::shown;
     ProcessOrder order = ProcessOrder::name;
     ByteView after;           // For paging by name: only names above this.
     std::uint32_t limit = 0;  // At most 10,000.

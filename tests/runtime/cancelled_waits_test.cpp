@@ -32,14 +32,18 @@ struct Poller {
 };
 TANDEM_FIELDS(Poller, timeouts, cancellations)
 
-TEST(AnAskWhoseTimeoutWaitsInTheMail, IsListedAndCancelled) {
-    Rig rig{version<plain<Poller, Begin, Query, Burden>>()};
+using AnAskWhoseTimeoutWaitsForItsTurn = testing::TestWithParam<Protocol>;
+INSTANTIATE_TEST_SUITE_P(, AnAskWhoseTimeoutWaitsForItsTurn, testing::Values(protocol_of_0_7, newest_protocol));
+
+TEST_P(AnAskWhoseTimeoutWaitsForItsTurn, IsListedAndCancelled) {
+    Rig rig{version<plain<Poller, Begin, Query, Burden>>(), GetParam()};
     const std::string asker = name_on(0, 0, "p");
     const std::string other = name_on(1, 0, "p");
     rig.input(asker, Begin{other});
     rig.input(other, Burden{asker});
     rig.pass(1ms);
-    ASSERT_EQ(rig.summary(asker).mail, 1);
+    ASSERT_EQ(rig.summary(asker).mail, GetParam() == protocol_of_0_7 ? 1 : 0);
+    ASSERT_EQ(rig.state<Poller>(asker).timeouts, 0);
 
     EXPECT_EQ(std::get<answer::Waiting>(rig.ask(0, request::ListWaiting{.prefix = "p/", .limit = 10})).processes.size(),
               1U);

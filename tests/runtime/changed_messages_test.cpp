@@ -175,8 +175,8 @@ TEST_F(ChangedMessage, ASecondCheckLetsNoTableEscapeTheFirst) {
 
 struct Query {};
 TANDEM_FIELDS(Query)
-struct Total {};
-TANDEM_FIELDS(Total)
+struct Tallied {};
+TANDEM_FIELDS(Tallied)
 struct NoAnswer {};
 TANDEM_FIELDS(NoAnswer)
 
@@ -192,17 +192,17 @@ struct Collector {
     static void on(Context& context, const Begin& begin) {
         if constexpr (Asks) context.ask(begin.other, Query{}, 1h, NoAnswer{});
     }
-    static void on(Context& context, const Query& /*query*/) { context.reply(Total{}); }
-    void on(Context& /*context*/, const Total& /*total*/) { ++totals; }
+    static void on(Context& context, const Query& /*query*/) { context.reply(Tallied{}); }
+    void on(Context& /*context*/, const Tallied& /*total*/) { ++totals; }
     void on(Context& /*context*/, Timeout /*timeout*/, const NoAnswer& /*purpose*/) requires Asks {}
 };
 TANDEM_FIELDS(Collector<true>, totals)
 TANDEM_FIELDS(Collector<false>, totals)
 
-constexpr auto asks = &plain<Collector<true>, Begin, Query, Total, NoAnswer>;
-constexpr auto asks_too = &plain<Collector<true>, Begin, Query, NoAnswer, Total>;
-constexpr auto never_asks = &plain<Collector<false>, Begin, Query, Total>;
-constexpr auto never_asks_either = &plain<Collector<false>, Begin, Total, Query>;
+constexpr auto asks = &plain<Collector<true>, Begin, Query, Tallied, NoAnswer>;
+constexpr auto asks_too = &plain<Collector<true>, Begin, Query, NoAnswer, Tallied>;
+constexpr auto never_asks = &plain<Collector<false>, Begin, Query, Tallied>;
+constexpr auto never_asks_either = &plain<Collector<false>, Begin, Tallied, Query>;
 
 TEST_F(ChangedMessage, ATimerWhoseTypeBecomesAPurposeIsDiscardedOnlyOnRequest) {
     deploy(version<plain<Waiter, Begin, NoAnswer>>());

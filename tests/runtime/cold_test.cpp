@@ -242,7 +242,8 @@ TEST_F(ColdShard, LetsParkedProcessesRest) {
     }
     pass(40s, 200ms);
     EXPECT_LT(memory().resident(), 2 * budget);
-    EXPECT_EQ(std::get<answer::Processes>(ask(request::List{.parked_only = true, .limit = 10})).matching, count);
+    EXPECT_EQ(std::get<answer::Processes>(ask(request::List{.which = request::Listed::parked, .limit = 10})).matching,
+              count);
     for (const std::string& name : names) request(request::Resume{name, false, producer_id("once")});
     pass(2s, 100ms);
     EXPECT_EQ(count_of([](const runtime::Process& each) { return each.latest_record() == 1; }), count);

@@ -31,6 +31,17 @@ TEST_F(AfterTheCheck, OnlyTheProcessThatWouldStopFittingWaits) {
     EXPECT_FALSE(rig.summary(account).pressed);
 }
 
+TEST_F(AfterTheCheck, AnInputThatTheModuleRetiresJoinsNoMail) {
+    rig.log(0, event::Divergence{account, "so that it parks"});
+    ASSERT_TRUE(rig.summary(account).parked);
+    const v1::PayLater retired{account, 0};
+    ASSERT_TRUE(is<answer::Modules>(rig.ask(0, next)));
+    EXPECT_TRUE(is<answer::Saved>(rig.input(account, v1::Pay{1})));
+    EXPECT_TRUE(is<answer::Busy>(rig.input(account, retired)));
+    rig.ask(0, request::KeepCheck{next.module, false});
+    EXPECT_TRUE(is<answer::Saved>(rig.input(account, retired)));
+}
+
 TEST_F(AfterTheCheck, ACheckThatIsOnlyForItsAnswerHoldsNothingBack) {
     EXPECT_TRUE(is<answer::Modules>(rig.ask(0, request::DryCheck{next})));
     EXPECT_TRUE(is<answer::Saved>(overdraw()));

@@ -29,7 +29,7 @@ TEST_F(Parks, AThrowLeavesTheEarlierStateAndNoneOfTheEventsEffects) {
     EXPECT_EQ(rig.shards[0].census.at(0).parked, 1);
     rig.run(beside_a, {{add, 2}});
     EXPECT_EQ(rig.state(beside_a).total, 2);
-    EXPECT_EQ(std::get<answer::Processes>(rig.ask(0, request::List{.parked_only = true})).matching, 1);
+    EXPECT_EQ(std::get<answer::Processes>(rig.ask(0, request::List{.which = request::Listed::parked})).matching, 1);
 }
 
 TEST_F(Parks, LaterMailAndTimersWaitInOrderUntilTheEventIsSkipped) {

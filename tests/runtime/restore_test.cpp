@@ -83,9 +83,10 @@ TEST(Restore, AScanCountsAnInputThatWasQueuedAtTheCut) {
     EXPECT_EQ(std::get<item::Waiting>(decode_item(take_item(items)).value()).inputs, 1);
 }
 
-TEST(Restore, LetsAHeldInputCancelATimerThatWaitedInTheMailAtTheCut) {
+// How many timers fire though they were due at the cut, had not fired, and were cancelled in the held cluster.
+int count_timers_that_beat_their_call_off(Protocol of_backup) {
     constexpr int processes = 30;
-    Rig old;
+    Rig old(first_version, of_backup);
     for (int nth = 0; nth < processes; ++nth)
         old.run(name_on(shard, nth), {{Verb::after, 1000}, {Verb::toil, 60'000}, {Verb::add, 1}});
     old.jump(1s);
@@ -101,18 +102,78 @@ TEST(Restore, LetsAHeldInputCancelATimerThatWaitedInTheMailAtTheCut) {
     for (int nth = 0; nth < processes; nth += 2) {
         const std::string name = name_on(shard, nth);
         if (fresh.state(name).total == 0) called_off.insert(nth);
-        ASSERT_TRUE(is<answer::Saved>(fresh.ask(request::Input{name, producer_id("admin"), 1, cancel}, by_admin)));
+        EXPECT_TRUE(is<answer::Saved>(fresh.ask(request::Input{name, producer_id("admin"), 1, cancel}, by_admin)));
     }
-    ASSERT_GE(called_off.size(), 5);
+    EXPECT_GE(called_off.size(), 5);
     fresh.fail_over();
     release(fresh);
     fresh.pass(1s);
     fresh.ask(shard, request::Restore{RestoreStep::end_settling});
     fresh.pass(20s);
-    for (int nth = 0; nth < processes; ++nth)
-        EXPECT_EQ(fresh.state(name_on(shard, nth)).total, called_off.contains(nth) ? 0 : 1) << nth;
+    int fired = 0;
+    for (int nth = 0; nth < processes; ++nth) {
+        const std::int64_t total = fresh.state(name_on(shard, nth)).total;
+        fired += called_off.contains(nth) && total != 0 ? 1 : 0;
+        EXPECT_TRUE(called_off.contains(nth) || total == 1) << nth;
+    }
     fresh.finish_snapshots();
     EXPECT_EQ(old.divergences.size() + fresh.divergences.size(), 0);
+    return fired;
+}
+
+TEST(Restore, LetsAHeldInputCancelATimerThatWaitedForItsTurnAtTheCut) {
+    EXPECT_EQ(count_timers_that_beat_their_call_off(newest_protocol), 0);
+}
+
+TEST(KnownBugSpentTimers, OfABackupOf070CanBeCalledOff) {
+    KNOWN_BUG(EXPECT_EQ(count_timers_that_beat_their_call_off(protocol_of_0_7), 0));
+}
+
+TEST(Restore, RunsHeldInputsInTheirOrderAheadOfTheMessagesThatWaitedAtTheCut) {
+    const std::string payer = name_on(shard);
+    const std::string clerk = name_on(0);
+    for (const bool has_broadcast : {false, true}) {
+        Rig old;
+        old.run(payer, {});
+        old.run(clerk, {{Verb::send_each, 12, payer}, {Verb::toil, 60'000}, {Verb::add, 1}});
+        if (has_broadcast) old.run(name_on(2), {{Verb::broadcast, 0, payer}, {Verb::add, 100}});
+        const std::int64_t at_cut = old.state(payer).total % 100;
+        ASSERT_LT(at_cut, 8);
+        take_cut(old);
+        Rig fresh;
+        restore_cut(old, fresh);
+        InputNotes by_admin;
+        by_admin.even_if_held = true;
+        for (const std::uint64_t seq : {1, 2}) {
+            const std::string report = encode_message(Script{{{Verb::emit, 1, std::to_string(seq)}}});
+            ASSERT_TRUE(
+                is<answer::Saved>(fresh.ask(request::Input{payer, producer_id("admin"), seq, report}, by_admin)));
+            fresh.reload_backup(shard);
+        }
+        release(fresh);
+        fresh.pass(5s);
+        const std::int64_t before_them = at_cut + (has_broadcast ? 100 : 0);
+        EXPECT_THAT(fresh.records(payer), testing::ElementsAre(Report{before_them, "1"}, Report{before_them, "2"}));
+        EXPECT_EQ(fresh.state(payer).total % 100, 12);
+        fresh.finish_snapshots();
+        EXPECT_THAT(fresh.divergences, testing::IsEmpty());
+    }
+}
+
+TEST(Restore, ListsForAKillTheProcessThatAHeldInputWillStart) {
+    Rig old;
+    take_cut(old);
+    Rig fresh;
+    restore_cut(old, fresh);
+    InputNotes by_admin;
+    by_admin.even_if_held = true;
+    fresh.ask(request::Input{name_on(shard), producer_id("admin"), 1, encode_message(Script{})}, by_admin);
+    const auto count = [&](request::Listed which) {
+        return std::get<answer::Processes>(fresh.ask(shard, request::List{.which = which, .limit = 9}))
+            .processes.size();
+    };
+    EXPECT_EQ(count(request::Listed::shown), 0);
+    EXPECT_EQ(count(request::Listed::alive), 1);
 }
 
 // With the steps of a recovery that has emptied a shard of a held cluster.

@@ -265,13 +265,20 @@ TEST_F(Scheduler, AnExitedThatWaitsDoesNotReachTheNextLife) {
     EXPECT_THAT(rig.records(a), IsEmpty());
 }
 
-TEST_F(Scheduler, NoInputCancelsATimerThatWaitsInTheMail) {
+class SchedulerOfProtocol11 : public Scheduler {
+protected:
+    SchedulerOfProtocol11() : Scheduler(protocol_of_0_7) {}
+};
+
+TEST_F(SchedulerOfProtocol11, NoInputCancelsATimerThatWaitsInTheMail) {
     rig.run(a, {{after, 1}, {add, 1}});
     rig.run(c, {{send, 0, a}, {toil, 60'000}});
     rig.pass(1ms);
     ASSERT_EQ(rig.summary(a).mail, 1);
     EXPECT_TRUE(is<answer::Busy>(rig.run(a, {{cancel}})));
     restart_from_snapshots();
+    rig.log(0, event::UseProtocol{newest_protocol});
+    EXPECT_TRUE(is<answer::Busy>(rig.run(a, {{cancel}}))) << "the upgrade cannot make it a timer again";
     rig.work_off();
     EXPECT_EQ(rig.state(a).total, 1);
 }

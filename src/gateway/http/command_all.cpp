@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/protocol_11.hpp"
+#include "base/protocol_12.hpp"
 #include "gateway/dispatch/commands.hpp"
 #include "gateway/dispatch/fan_out.hpp"
 #include "gateway/http/resumption.hpp"
@@ -67,7 +68,9 @@ private:
 
     [[nodiscard]] request::Any page_after(ByteView name) const {
         if (order_.upon == Order::Upon::waiting) return request::ListWaiting{prefix_, name, {}, page_size_, true};
-        return request::List{prefix_, is_resume(), ProcessOrder::name, name, page_size_};
+        using request::Listed;
+        const Listed to_kill = calls_.speaks(since::listed_mail) ? Listed::alive : Listed::shown;
+        return request::List{prefix_, is_resume() ? Listed::parked : to_kill, ProcessOrder::name, name, page_size_};
     }
 
     void list(WallTime parked_by, ShardId shard, ByteView after) {

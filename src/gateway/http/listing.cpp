@@ -72,7 +72,8 @@ private:
     void ask(const std::vector<ShardId>& shards, std::uint32_t each) {
         ask_shards(
             services_.calls(), shards,
-            request::List{query_.prefix, query_.parked_only, query_.order, query_.after, each},
+            request::List{query_.prefix, query_.parked_only ? request::Listed::parked : request::Listed::shown,
+                          query_.order, query_.after, each},
             [this](ShardId shard, const answer::Any& answer) {
                 if (const auto* processes = std::get_if<answer::Processes>(&answer)) found_[shard] = *processes;
             },

@@ -2,13 +2,14 @@
 
 #include "runtime/execute/mail_notes.hpp"
 #include "runtime/flow/pressure.hpp"
+#include "runtime/flow/turn_order.hpp"
 
 namespace tandem::runtime {
 namespace {
 
 // What it had accepted or begun before it was resumed keeps its turn.
 bool has_unfinished_events(const ShardState& shard, const Process& process) {
-    return process.is_working_off_inputs() || process.ties->mail.front().cause == Cause::timer ||
+    return process.is_working_off_inputs() || has_spent_timer_first(shard, process) ||
            find_earlier_run(shard, process.name()) != nullptr;
 }
 

@@ -48,6 +48,14 @@ WallTime delivered_before(const ShardState& shard, std::string_view group) {
     return shard.roll_call ? shard.roll_call->logged.delivered_before : WallTime{};
 }
 
+// A restore can bring a mark that this shard's roll calls have yet to reach.
+void release_marked_deadlines(ShardState& shard, Process& process, WallTime mark) {
+    if (!process.has_deadlines()) return;
+    process.timers.follow_clock_steps(shard.clock_stepped);
+    process.timers.release_deadlines(std::min(mark, delivered_before(shard, group_of(process.name()))));
+    shard.timers.enqueue(process);
+}
+
 // While mail waits the deadline stays one, because an ordinary timer may overtake the mail of a slow process.
 void tend_deadlines(ShardState& shard, Process& process) {
     if (!process.is_behind()) {

@@ -44,6 +44,8 @@ WallTime delivered_before(const ShardState& shard, std::string_view group);
 
 // Call after a change to the deadlines or the mail of a process that has timers.
 void tend_deadlines(ShardState& shard, Process& process);
+// For a process that has handled all the mail that it had when those up to `mark` were ripe.
+void release_marked_deadlines(ShardState& shard, Process& process, WallTime mark);
 // For a process that has been loaded.
 void index_deadlines(ShardState& shard, const Process& process);
 // A snapshot has its held groups after its processes, so their members must then be indexed again.

@@ -14,10 +14,8 @@
 #include "runtime/consume/saving.hpp"
 #include "runtime/execute/input_checks.hpp"
 #include "runtime/execute/inputs.hpp"
-#include "runtime/execute/mail_notes.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/flow/pressure.hpp"
-#include "runtime/outside/ask_timers.hpp"
 #include "runtime/outside/call_keys.hpp"
 #include "runtime/outside/call_queues.hpp"
 #include "runtime/outside/positions.hpp"
@@ -50,30 +48,6 @@ int finality_of(ByteView reply) {
 
 SeenInRestore& seen_in_restore(ShardState& shard) {
     return shard.seen_in_restore;
-}
-
-// A due timer for which the old cluster had no time is first in the mail. There it would run ahead of what an admin
-// tells the held shard, and could not be cancelled. So it becomes the process's earliest timer again, under its id.
-void take_timer_out_of_mail(Turn& turn, Process& process) {
-    const Spool<Event>& mail = process.ties->mail;
-    if (!process.instance || mail.empty() || mail.front().cause != Cause::timer || mail.front().seq == 0) return;
-    const Mail kept = take_mail(process);
-    TimerSet& timers = process.timers;
-    timers.follow_clock_steps(turn.shard.clock_stepped);
-    // An empty set has forgotten which ids it gave out.
-    const std::uint64_t last_id = timers.empty() ? short_id(hash64(process.name(), kept.seq)) : timers.last_id();
-    const std::string next_round(timers.message_of(kept.seq));
-    if (const std::optional<Envelope> repeat = envelope_in(next_round, Envelope::Kind::repeat)) {
-        const WallTime due = timers.due_of(kept.seq, turn.shard.clock_stepped) - repeat->time;
-        timers.cancel(kept.seq);
-        timers.add({due, kept.seq}, next_round);
-    } else {
-        const WallTime due = std::min(turn.shard.now, timers.earliest().value_or(TimerKey{turn.shard.now}).due);
-        const std::optional<Envelope> ask = envelope_in(kept.message, Envelope::Kind::timeout);
-        timers.add({due - Duration(1), kept.seq}, ask ? without_marks(*ask, ask_mark::open_call) : kept.message);
-    }
-    timers.skip_ids_to(last_id);
-    apply_first_notes(turn, process);
 }
 
 // Each returns false if the item is malformed.
@@ -244,7 +218,6 @@ private:
             process.timers.rebase_clock_steps(shard_.clock_stepped);
         }
         if (!process.ties) return;
-        if (shard_.protocol >= since::timers_keep_ids) take_timer_out_of_mail(turn_, process);
         // The old cluster's back pressure came from its outboxes, which this one does not have.
         process.ties->holds.clear();
         process.ties->feeders.clear();

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/protocol_11.hpp"
+#include "base/protocol_12.hpp"
 #include "protocol/parcel.hpp"
 #include "runtime/deploy/deploy.hpp"
 #include "runtime/deploy/versions.hpp"
@@ -280,6 +281,16 @@ bool has_settled(ShardState& shard) {
         settled = settled && type != nullptr && type->find_accepted(opened(letter.message)) != nullptr;
     });
     return settled;
+}
+
+bool may_wait_through_deploys(Turn& turn, const request::Input& input) {
+    if (turn.shard.protocol < since::inputs_before_deploys) return true;
+    const AllowedLoss none;
+    return std::ranges::all_of(turn.shard.coming_deploys, [&](const ComingDeploy& coming) {
+        Trial trial(turn, turn.workspace.programs.get(coming.module), none);
+        trial.message("the mail of", input.process, input.message);
+        return !trial.problem;
+    });
 }
 
 schema::Problem check_new_consumer(Turn& turn, const ConsumerSpec& spec) {

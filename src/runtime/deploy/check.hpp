@@ -20,6 +20,8 @@ using TryProcess = std::function<std::int64_t(const Process& process, RehearsalS
 [[nodiscard]] schema::Problem try_processes(Turn& turn, const request::Check& check,
                                             const std::function<void(const TryProcess&)>& walk);
 
+// Whether each coming deploy would have passed its check, with no loss, had this input been in the mail.
+[[nodiscard]] bool may_wait_through_deploys(Turn& turn, const request::Input& input);
 // Whether each coming deploy would have passed its check with this consumer.
 [[nodiscard]] schema::Problem check_new_consumer(Turn& turn, const ConsumerSpec& spec);
 

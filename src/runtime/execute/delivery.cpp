@@ -5,6 +5,7 @@
 #include "runtime/execute/replies.hpp"
 #include "runtime/execute/routine.hpp"
 #include "runtime/execute/watches.hpp"
+#include "runtime/flow/turn_order.hpp"
 #include "runtime/state/envelope.hpp"
 
 namespace tandem::runtime {
@@ -92,7 +93,10 @@ bool deliver(Turn& turn, Process& process, const Event& event) {
 
 void deliver_taken_input(Turn& turn, Process& process, const Event& input, bool must_wait) {
     turn.workspace.transcriber.begin_event(turn, process);
-    if (must_keep(turn, process, input) || must_wait) return keep_event(turn, process, input);
+    if (must_keep(turn, process, input) || must_wait) {
+        turn.shard.hold ? keep_held_input(turn, process, input) : keep_mail(turn, process, input, MailEnd::back);
+        return end_event(turn, process, input, /*has_run=*/false);
+    }
     overtake_mail(turn, process, [&] { run_or_park(turn, process, input); });
     end_event(turn, process, input, /*has_run=*/true);
 }
@@ -115,10 +119,8 @@ void fire_earliest_timer(Turn& turn, Process& process) {
 }
 
 void keep_earliest_timer(Turn& turn, Process& process) {
-    const std::uint64_t id =
-        turn.shard.protocol >= since::timers_keep_ids ? process.timers.earliest().value_or(TimerKey{}).id : 0;
     const std::string message = take_earliest_timer(turn.shard, process);
-    keep_mail(turn, process, {Cause::timer, process.name(), event_of_timer(message), {}, id}, MailEnd::back);
+    keep_mail(turn, process, {Cause::timer, process.name(), event_of_timer(message)}, MailEnd::back);
 }
 
 void handle_first_mail(Turn& turn, Process& process) {
@@ -128,7 +130,10 @@ void handle_first_mail(Turn& turn, Process& process) {
                             : std::nullopt;
     const bool was_acknowledged = !ties.saves_queued_inputs || ties.queued_inputs < ties.inputs_in_mail;
     Mail mail = take_mail(process);
-    if (mail.cause == Cause::timer) mail.seq = 0;  // It is spent now, even if it fails and so returns to the mail.
+    // A broadcast takes its sender's earlier mail forward with it.
+    const bool may_have_passed_watches = mail.cause == Cause::broadcast || ties.broadcasts_in_mail != 0 ||
+                                         (mail.cause == Cause::input && turn.shard.is_settling);
+    const bool was_running = static_cast<bool>(process.instance);
     turn.workspace.reply.clear();
     const EarlierRun* const earlier = find_earlier_run(turn.shard, process.name());
     const bool had_run = earlier != nullptr;
@@ -142,6 +147,8 @@ void handle_first_mail(Turn& turn, Process& process) {
     if (mail.cause == Cause::input && !reply.empty()) keep_reply(turn, process, mail.view(), reply);
     if (mail.cause == Cause::input && was_acknowledged) log_if_refused(turn, process, mail.view(), reply);
     if (caller) answer_queued_input(turn, process, *caller, had_run ? std::nullopt : std::optional(reply));
+    if (may_have_passed_watches && was_running && turn.shard.protocol >= since::turn_order)
+        end_overtaken_watches(turn, process);
     apply_first_notes(turn, process);
     reconsider(turn, process);
 }
@@ -177,6 +184,7 @@ void forget_instance(Turn& turn, Process& process) {
     if (process.ties) {
         protocol_10::Paced& paced = process.ties->paced;
         paced.slice = paced.slice_used = paced.slow_inputs = 0;
+        process.ties->timers_turn = {};
         process.ties->claims.clear();
         process.ties->waiters.clear();
     }

@@ -18,7 +18,7 @@ void keep_event(Turn& turn, Process& process, const Event& event);
 
 // The process must have one, and must not be parked. The caller tidies it afterwards.
 void fire_earliest_timer(Turn& turn, Process& process);
-// The timer becomes its only piece of mail.
+// Before `since::turn_order`. The timer becomes its only piece of mail.
 void keep_earliest_timer(Turn& turn, Process& process);
 void handle_first_mail(Turn& turn, Process& process);
 // For a parked process. If that was the event that started it, it is as if it had not started.

@@ -8,6 +8,7 @@
 #include "runtime/all/broadcast_mail.hpp"
 #include "runtime/consume/refusal_queues.hpp"
 #include "runtime/cut/restore.hpp"
+#include "runtime/deploy/check.hpp"
 #include "runtime/deploy/deploy.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/batch_line.hpp"
@@ -19,6 +20,7 @@
 #include "runtime/execute/repeat_check.hpp"
 #include "runtime/execute/replies.hpp"
 #include "runtime/flow/pressure.hpp"
+#include "runtime/flow/turn_order.hpp"
 #include "runtime/outside/positions.hpp"
 #include "runtime/serve/erasing.hpp"
 #include "runtime/serve/serving.hpp"
@@ -132,6 +134,7 @@ private:
             if (schema::Problem problem = decode_on_trial()) return refusal(std::move(*problem));
             if (!finds_it_running() && !starts_on(turn_, *shard_.type_of(input_.process), input_.message))
                 return answer::NotFound{};
+            if (will_be_kept() && !may_wait_through_deploys(turn_, input_)) return answer::Busy{};
             process_ = &shard_.processes.find_or_add(input_.process);
         }
         if (!line_.has_missed_its_turn()) return std::nullopt;
@@ -202,12 +205,15 @@ private:
         if (process_ == nullptr || !process_->is_behind() || shard_.hold) return false;
         if (process_->awaits_deploy()) return process_->ties->inputs_in_mail != 0;
         if (process_->is_parked()) return false;
-        // A timer in the mail is spent, so an input that overtook it could not cancel it.
-        return process_->is_working_off_inputs() || process_->ties->mail.front().cause == Cause::timer;
+        return process_->is_working_off_inputs() || has_spent_timer_first(shard_, *process_);
     }
 
     [[nodiscard]] bool finds_it_running() const {
         return process_ != nullptr && (shard_.hold ? process_->is_alive() : process_->is_running());
+    }
+
+    [[nodiscard]] bool will_be_kept() const {
+        return shard_.hold || waits_ || (process_ != nullptr && process_->is_parked());
     }
 
     // After `check_input`. A handler's own decoding would not notice that it loses something, and that of a parked
@@ -216,8 +222,7 @@ private:
         const ProcessType& type = *shard_.type_of(input_.process);
         const bool is_accepted = type.find_accepted(input_.message) != nullptr;
         const ByteView message = is_accepted ? input_.message : turn_.workspace.converted.view();
-        const bool will_be_kept = shard_.hold || waits_ || (process_ != nullptr && process_->is_parked());
-        if (!will_be_kept && !type.find_accepted(message)->may_arrive_changed) return std::nullopt;
+        if (!will_be_kept() && !type.find_accepted(message)->may_arrive_changed) return std::nullopt;
         return check_decodable(turn_, type, message, rules_for_clients());
     }
 

@@ -10,6 +10,8 @@ namespace {
 void apply_note(Turn& turn, Process& process, const Event& note) {
     if (note.cause == Cause::watch) return apply_watch(turn, process, note);
     if (note.cause == Cause::skipped_timer) return apply_skip_of_timer(turn, process, note);
+    if (note.cause == Cause::ripe_deadlines)
+        return release_marked_deadlines(turn.shard, process, WallTime(Duration(static_cast<std::int64_t>(note.seq))));
     if (process.producers.numbering(note.producer).seq < note.seq)
         process.producers.skip_through(note.producer, note.seq);
 }

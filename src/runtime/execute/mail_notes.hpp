@@ -1,6 +1,6 @@
 // A *note* is a piece of mail that runs no handler, and only has to take effect in its turn: a watch, a count of calls
-// to a service, or the skip of a timer. It is applied as soon as it would be the first piece. So mail never begins with
-// one, and a note neither starts a process nor makes it count as alive.
+// to a service, the skip of a timer, or the mark of deadlines that are ripe. It is applied as soon as it would be the
+// first piece. So mail never begins with one, and a note neither starts a process nor makes it count as alive.
 #pragma once
 
 #include "runtime/execute/turn.hpp"

@@ -1,10 +1,12 @@
 #include "runtime/execute/run.hpp"
 
+#include "base/protocol_12.hpp"
 #include "base/rare.hpp"
 #include "runtime/all/broadcast_mail.hpp"
 #include "runtime/execute/delivery.hpp"
 #include "runtime/execute/letters.hpp"
 #include "runtime/flow/pressure.hpp"
+#include "runtime/flow/turn_order.hpp"
 #include "runtime/state/envelope.hpp"
 
 namespace tandem::runtime {
@@ -45,7 +47,7 @@ bool handle_mail(Turn& turn, Process& process, bool in_tick) {
     return true;
 }
 
-// A process whose mail never runs out would otherwise get no timer at all.
+// Before `since::turn_order`. A process whose mail never runs out would otherwise get no timer at all.
 bool has_starved_timer(const ShardState& shard, const Process& process) {
     const std::optional<TimerKey> earliest = process.timers.earliest();
     if (!earliest || earliest->due > shard.now - limits::timer_overtakes_mail_after || process.pressed ||
@@ -61,17 +63,15 @@ bool has_starved_timer(const ShardState& shard, const Process& process) {
 [[gnu::noinline]] bool ends_run_before_timer(Turn& turn, Process& process, bool in_round) {
     const ByteView timer = process.timers.message_of(process.timers.earliest().value_or(TimerKey{}).id);
     if (!ends_run(turn, process, {Cause::timer, process.name(), event_of_timer(timer)})) return false;
-    // Otherwise it would stay at the head of the shard's timers, ahead of all others.
-    if (!in_round && !process.is_behind()) keep_earliest_timer(turn, process);
+    if (turn.shard.protocol >= since::turn_order) {
+        keep_turn_for_timer(turn, process);
+    } else if (!in_round && !process.is_behind()) {
+        keep_earliest_timer(turn, process);
+    }
     return true;
 }
 
-bool fire_timer(Turn& turn, Process& process, bool in_round) {
-    const WallTime now = turn.shard.now;
-    if (!process.timers.empty()) process.timers.follow_clock_steps(turn.shard.clock_stepped);
-    if (turn.budget <= 0 || !(process.has_timer_to_fire(now) || has_starved_timer(turn.shard, process))) return false;
-    if (turn.shard.holds_timers()) return false;
-    if (has_broadcast_to_handle(process) && must_timer_wait(turn, process)) return false;
+[[gnu::always_inline]] inline bool fire_unless_it_waits(Turn& turn, Process& process, bool in_round) {
     if (!turn.has_old_rules) {
         if (!turn.is_watchful) [[likely]] {
             turn.workspace.transcriber.take_place();
@@ -82,6 +82,26 @@ bool fire_timer(Turn& turn, Process& process, bool in_round) {
     --turn.budget;
     fire_earliest_timer(turn, process);
     return true;
+}
+
+bool fire_timer(Turn& turn, Process& process, bool in_round) {
+    const WallTime now = turn.shard.now;
+    if (!process.timers.empty()) process.timers.follow_clock_steps(turn.shard.clock_stepped);
+    if (turn.budget <= 0 || turn.shard.holds_timers()) return false;
+    if (!process.has_timer_to_fire(now) &&
+        (turn.shard.protocol >= since::turn_order || !has_starved_timer(turn.shard, process)))
+        return false;
+    if (has_broadcast_to_handle(process) && must_timer_wait(turn, process)) return false;
+    return fire_unless_it_waits(turn, process, in_round);
+}
+
+bool run_next_event(Turn& turn, Process& process) {
+    const Source source = turn.budget > 0 ? choose_source(turn, process) : Source::none;
+    const bool has_run = source == Source::timer
+                             ? fire_unless_it_waits(turn, process, /*in_round=*/true)
+                             : source == Source::mail && handle_mail(turn, process, /*in_tick=*/true);
+    if (has_run) pass_turn(turn, process, source);
+    return has_run;
 }
 
 // The process is looked up each time, since a letter within its group may end it.
@@ -172,7 +192,7 @@ void run_timers(Turn& turn, std::string_view process) {
     begin_run(turn, hash64(process, turn.logged_runs), limits::steps_per_event, limits::send_bytes_per_timer_run);
     keep_at(turn, process, [&](Process& found) {
         const bool fired = fire_timer(turn, found, /*in_round=*/false);
-        if (!found.pressed && !found.is_behind()) turn.shard.timers.enqueue(found);  // Otherwise `reconsider` will.
+        if (found.are_timers_queued()) turn.shard.timers.enqueue(found);
         if (!found.has_timer_to_fire(turn.shard.now)) return false;
         if (!fired) turn.shard.awaiting_tick.emplace(found.name());
         return fired;
@@ -190,6 +210,12 @@ void run_turn(Turn& turn, std::string_view process, std::int64_t members_of_roun
     begin_run(
         turn, turn.logged_runs++, steps,
         std::max(limits::send_bytes_per_entry / members_of_round, ties == nullptr ? 0 : ties->first_unsent_weight()));
+    if (turn.shard.protocol >= since::turn_order) {
+        return keep_at(turn, process, [&](Process& found) {
+            const bool sent = send_unsent(turn, found);
+            return run_next_event(turn, found) || sent;
+        });
+    }
     turn.has_cut_run_short = false;
     bool has_worked = false;
     keep_at(turn, process, [&](Process& found) {

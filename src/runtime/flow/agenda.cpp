@@ -30,9 +30,8 @@ void run_due_timers(Turn& turn, std::optional<TimerKey> last) {
     names.clear();
     for (const Process* const process : turn.shard.timers.take_due(std::min(last.value_or(all_due), all_due))) {
         if (has_broadcast_to_handle(*process)) turn.shard.waited_at.emplace(process->name());
-        // Whether one that cannot fire is still queued is in no snapshot, so it must not count. `reconsider` puts it
-        // back.
-        if (process->pressed || process->is_behind()) continue;
+        // Whether such a one was still in the queue is in no snapshot, so it must not count.
+        if (!process->are_timers_queued()) continue;
         const TimerKey key = process->timers.earliest().value_or(all_due);
         wire::put(names, line::PlaceInTick{key.due.time_since_epoch().count(), key.id, process->name()});
     }

@@ -2,6 +2,7 @@
 
 #include "base/protocol_11.hpp"
 #include "runtime/deploy/coming.hpp"
+#include "runtime/state/envelope.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -13,8 +14,7 @@ constexpr Duration patience_of_timers = 400ms;
 constexpr Duration patience_of_broadcasts = 4s;
 constexpr std::size_t most_members = 1024;
 constexpr std::size_t most_candidates = 2048;  // More take turns at being looked at.
-// With so many processes waiting, further timers stay in their queue, where they cost nothing.
-constexpr std::size_t most_waiting = 16'384;
+constexpr std::size_t most_waiting = 16'384;   // For a broadcast.
 
 bool needs_turn(const Process* process, const ShardState& shard) {
     if (process == nullptr) return false;
@@ -31,6 +31,10 @@ bool any_needs_turn(ShardState& shard, Names& names) {
 
 // The time that has lately gone to the process, and to the handler and the sender of its next event.
 Duration time_used_by(const Process& process, const TimeAccounts& accounts) {
+    if (const std::optional<TimerKey> timer = process.timers.earliest(); timer && process.is_timers_turn()) {
+        const ByteView message = event_of_timer(process.timers.message_of(timer->id));
+        return accounts.used(Payers::of(process.name(), {Cause::timer, process.name(), message}));
+    }
     if (process.ties && !process.ties->mail.empty())
         return accounts.used(Payers::of(process.name(), process.ties->mail.front()));
     return accounts.used({.process = hash64(process.name())});
@@ -139,8 +143,7 @@ void Planner::plan(ShardState& shard, const TimeAccounts& accounts, WallTime at,
     bool is_behind = shard.timers.next_due() <= shard.now;
     const std::size_t timers =
         pace_.runs(is_behind ? shard.now - shard.timers.next_due() : Duration{}, patience_of_timers);
-    const std::size_t room = has_old_rules ? old_.affordable(TickWork::timers)
-                                           : most_waiting - std::min(shard.awaiting_tick.size(), most_waiting - 1);
+    const std::size_t room = has_old_rules ? old_.affordable(TickWork::timers) : room_for_waiting_timers(shard);
     agenda.last_timer = shard.timers.cut(std::min({timers, limits::timer_runs_per_tick, room}), at + usual_lateness);
     agenda.calls_roll = shard.roll_call && next_roll_call(shard) <= at;
     if (shard.broadcasts) {

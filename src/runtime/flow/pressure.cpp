@@ -19,6 +19,7 @@ std::uint64_t bytes_of(const Event& mail) {
 void uncount(Ties& ties, const Event& mail) {
     ties.mail_bytes -= bytes_of(mail);
     ties.replies_in_mail.remove(mail.message);
+    ties.has_deadline_mark &= mail.cause != Cause::ripe_deadlines;
     if (mail.cause == Cause::input) {
         ties.queued_inputs = std::min(ties.queued_inputs, --ties.inputs_in_mail);
         ties.waiting_inputs.remove(mail.input_id());
@@ -112,6 +113,7 @@ void keep_mail(Turn& turn, Process& process, const Event& event, MailEnd end) {
     Ties& ties = ensure(process.ties);
     ties.mail_bytes += bytes_of(event);
     ties.replies_in_mail.add(event.message);
+    ties.has_deadline_mark |= event.cause == Cause::ripe_deadlines;
     if (event.cause == Cause::input) {
         ++ties.inputs_in_mail;
         ties.waiting_inputs.add(event.input_id());
@@ -128,6 +130,16 @@ void keep_mail(Turn& turn, Process& process, const Event& event, MailEnd end) {
     if (process.pressed ? event.is_from_process() : event.cause == Cause::broadcast) press_feeder(turn, process, event);
 }
 
+void keep_mail_behind(Turn& turn, Process& process, const Event& event, std::uint64_t pieces) {
+    Ties& ties = *process.ties;
+    keep_mail(turn, process, event, MailEnd::front);
+    std::uint64_t place = 0;
+    std::exchange(ties.mail, {}).for_each([&](const Event& mail) {
+        if (place != 0) ties.mail.push_back(turn.workspace.spill, mail);
+        if (place++ == pieces) ties.mail.push_back(turn.workspace.spill, event);
+    });
+}
+
 Mail take_mail(Process& process) {
     Ties& ties = *process.ties;
     const Event first = ties.mail.front();
@@ -142,6 +154,7 @@ void drop_mail(Ties& ties) {
     ties.waiters.clear();
     ties.replies_in_mail = {};
     ties.waiting_inputs = {};
+    ties.has_deadline_mark = false;
     ties.mail_bytes = ties.inputs_in_mail = ties.queued_inputs = ties.broadcasts_in_mail = 0;
 }
 
@@ -164,6 +177,8 @@ void reconsider(Turn& turn, Process& process) {
     if (ties.broadcasts_in_mail == 0 || ties.parked) ties.presses_broadcasters = false;
     const bool awaits_disk_room = process.awaits_deploy() && turn.shard.holds_messages();  // Its mail takes room too.
     process.pressed = is_congested(ties) || !ties.holds.empty() || awaits_disk_room;
+    if (ties.mail.empty()) ties.timers_turn.passed_since = {};
+    if (ties.parked || process.pressed) ties.timers_turn = {};
     if (const Signal signal = signal_of(ties, awaits_disk_room); signal != ties.signal) {
         ties.signal = signal;
         for (const std::string& feeder : ties.feeders) turn.post(letter::Pressure{feeder, process.name(), signal});
@@ -172,7 +187,7 @@ void reconsider(Turn& turn, Process& process) {
     if (Names& waiting = turn.shard.awaiting_tick; ties.has_backlog() && !waiting.contains(process.name()))
         waiting.emplace(process.name());
     if (process.has_deadlines()) tend_deadlines(turn.shard, process);
-    if (!process.pressed && !process.is_behind()) turn.shard.timers.enqueue(process);
+    if (process.are_timers_queued()) turn.shard.timers.enqueue(process);
 }
 
 bool feeds_congestion(const Turn& turn, const Process& process, std::string_view to) {

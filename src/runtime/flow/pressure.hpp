@@ -20,6 +20,8 @@ void raise_caution(ShardState& shard, const Ties& ties);
 // Keeps the event for later, behind the other mail, or ahead of it if it is the one that failed.
 enum class MailEnd : std::uint8_t { front, back };
 void keep_mail(Turn& turn, Process& process, const Event& event, MailEnd end);
+// Behind only so many pieces. It rewrites all the mail.
+void keep_mail_behind(Turn& turn, Process& process, const Event& event, std::uint64_t pieces);
 Mail take_mail(Process& process);
 void drop_mail(Ties& ties);
 // It reads all the mail, in order. `is_removed` must not look at the mail, nor `reconsider` the process.

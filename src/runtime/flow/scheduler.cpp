@@ -82,12 +82,16 @@ bool has_room_for_mailbox(const ShardState& shard, const Event& event, std::size
     return (shard.awaiting_tick.size() + more) * (sizeof(Ties) + event.message.size()) <= most_bytes_of_mailboxes;
 }
 
+// Only such an input waits behind other events. Those may end the process, and any other should then be not found.
+bool would_start(Turn& turn, std::string_view name, const Event& input) {
+    const ProcessType* const type = turn.shard.type_of(name);
+    return type != nullptr && starts_on(turn, *type, input.message);
+}
+
 bool has_room_behind_inputs(Turn& turn, const Process& process, const Event& input) {
     const ShardState& shard = turn.shard;
-    // One of those may end the process, and this one should then be told that it is not found.
-    const ProcessType* const type = shard.type_of(process.name());
-    if (type == nullptr || !starts_on(turn, *type, input.message)) return false;
-    // Its timers fire only once the mail has run out.
+    if (!would_start(turn, process.name(), input)) return false;
+    // Its timers fire only once those inputs have run.
     if (const std::optional<TimerKey> timer = process.timers.earliest(); timer && timer->due <= shard.now) return false;
     const Duration cost = turn.workspace.scheduler.accounts.cost(Payers::of(process.name(), input));
     const auto queued = static_cast<std::int64_t>(process.ties->inputs_in_mail);
@@ -173,6 +177,11 @@ void end_round(Turn& turn) {
     choose_watchfulness(turn);
 }
 
+std::size_t room_for_waiting_timers(const ShardState& shard) {
+    constexpr std::size_t most = most_bytes_of_mailboxes / 2 / sizeof(Ties);
+    return most - std::min(shard.awaiting_tick.size(), most - 1);
+}
+
 bool must_keep(Turn& turn, Process& process, const Event& event) {
     if (turn.has_old_rules) return protocol_10::must_keep(turn, process, event.cause);
     if (process.ties) process.ties->paced = {};
@@ -206,7 +215,8 @@ InputFate schedule_input(Turn& turn, std::string_view name, const Process* proce
         if (logged == nullptr) return is_behind_inputs ? InputFate::is_turned_away : InputFate::runs;
         return logged->is_turned_away ? InputFate::is_turned_away : InputFate::waits;
     }
-    const bool has_mail = process != nullptr && process->is_behind();
+    const bool has_mail =
+        process != nullptr && (process->is_behind() || (process->is_timers_turn() && !would_start(turn, name, input)));
     if (!is_behind_inputs && !should_wait(turn, name, input, /*may_be_kept=*/!has_mail)) return InputFate::runs;
     // Behind other mail it would wait for all of that, whereas its repeat can overtake it.
     const bool is_turned_away = (is_behind_inputs ? !has_room_behind_inputs(turn, *process, input) : has_mail) ||

@@ -12,6 +12,7 @@
 
 namespace tandem::runtime {
 
+struct ShardState;
 struct Turn;
 
 // What a node knows of its time. Its shards share it.
@@ -52,6 +53,9 @@ void begin_scheduling(Turn& turn, WallTime entry_time);
 void expect_round(Turn& turn, std::size_t members);
 void begin_turn(Turn& turn);
 void end_round(Turn& turn);
+
+// So many more processes may have a timer told to wait. Further timers stay in their queue, where they cost nothing.
+[[nodiscard]] std::size_t room_for_waiting_timers(const ShardState& shard);
 
 // For an event that has just begun (Transcriber::begin_event): whether it joins the process's mail.
 [[nodiscard]] bool must_keep(Turn& turn, Process& process, const Event& event);

@@ -37,7 +37,7 @@ std::optional<AwaitEnded> awaited_in(const ProcessType& type, ByteView message) 
     return is_one ? std::optional(awaited) : std::nullopt;
 }
 
-// One that is due, and that there has been no time for or that has failed. Nothing overtakes it, so it is first.
+// One that has failed, or that protocol 11 had no time for. Nothing overtakes it, so it is first.
 ByteView timer_in_mail(const Process& process) {
     if (!process.ties || process.ties->mail.empty()) return {};
     const Event first = process.ties->mail.front();
@@ -238,8 +238,8 @@ void cancel_timeout_in_mail(Turn& turn, Process& process) {
     const std::optional<Envelope> ask = envelope_in(timer_in_mail(process), Envelope::Kind::timeout);
     if (!ask || find_earlier_run(turn.shard, process.name()) != nullptr) return;
     const std::string message = as_cancelled(*ask);
-    const std::uint64_t id = take_mail(process).seq;
-    keep_mail(turn, process, {Cause::timer, process.name(), message, {}, id}, MailEnd::front);
+    take_mail(process);
+    keep_mail(turn, process, {Cause::timer, process.name(), message}, MailEnd::front);
 }
 
 // It stays a timer, so that exactly one of the reply and the timeout is handled, unless the process cancels it first.

@@ -126,9 +126,11 @@ ProcessSummary summarize(const Turn& turn, const Process& process, Detail detail
 bool is_listed(const ProcessTable& processes, std::size_t place, const request::List& list) {
     if (processes.is_buried(place) || !processes.name_at(place).starts_with(list.prefix)) return false;
     const Process* const process = processes.record_at(place);
+    const bool only_parked = list.which == request::Listed::parked;
     if (process == nullptr)
-        return processes.is_parked_at(place) || (!list.parked_only && processes.type_at(place) != nullptr);
-    return list.parked_only ? process->is_parked() && !process->awaits_deploy() : process->is_shown();
+        return processes.is_parked_at(place) || (!only_parked && processes.type_at(place) != nullptr);
+    if (only_parked) return process->is_parked() && !process->awaits_deploy();
+    return list.which == request::Listed::alive ? process->is_alive() : process->is_shown();
 }
 
 void keep_least(std::vector<Candidate>& heap, std::size_t most, const Candidate& candidate) {

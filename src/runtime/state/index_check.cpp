@@ -20,8 +20,7 @@ void check_indexes(const ShardState& shard) {
             ++parked;
         }
         const Process* const process = processes.record_at(place);
-        if (process != nullptr && !process->pressed && !process->is_behind())
-            TANDEM_CHECK(TimerQueue::comes_up_in_time(*process));
+        if (process != nullptr && process->are_timers_queued()) TANDEM_CHECK(TimerQueue::comes_up_in_time(*process));
     }
     TANDEM_CHECK(parked == shard.parked.size());
     TANDEM_CHECK(std::ranges::equal(running, shard.tallies, {}, {}, &Tally::processes));

@@ -115,6 +115,9 @@ struct Process {
         const std::optional<TimerKey> earliest = timers.earliest();
         return earliest && earliest->due <= now && !pressed && !is_behind();
     }
+    [[nodiscard]] bool is_timers_turn() const { return ties && ties->timers_turn.has_come; }
+    // If not, they fire in its turns or not at all, and `reconsider` puts it back into the shard's queue.
+    [[nodiscard]] bool are_timers_queued() const { return !pressed && !is_behind() && !is_timers_turn(); }
     [[nodiscard]] bool has_slow_inputs() const { return ties && ties->paced.slow_inputs != 0; }
     [[nodiscard]] bool has_holds() const { return ties && !ties->holds.empty(); }
     [[nodiscard]] bool has_log() const { return ties && !ties->log.lines.empty(); }

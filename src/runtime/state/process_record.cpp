@@ -37,6 +37,7 @@ struct TiesAfterMail {
 
 struct TiesOfProtocol12 {
     std::uint64_t queued_inputs = 0;
+    TimersTurn timers_turn;
     friend bool operator==(const TiesOfProtocol12&, const TiesOfProtocol12&) = default;
 };
 
@@ -123,7 +124,7 @@ void save_ties(const Ties& ties, bool pressed, Buffer& out) {
                                  ties.paced.inputs_since_tick,
                                  ties.holds_queried,
                                  {{ties.unsent_age, ties.presses_broadcasters, ties.paced.slow_inputs, ties.waiters}}}};
-    latest.flow.turns = {{ties.outlasts_turn, {{ties.saves_queued_inputs ? ties.queued_inputs : 0}}}};
+    latest.flow.turns = {{ties.outlasts_turn, {{ties.saves_queued_inputs ? ties.queued_inputs : 0, ties.timers_turn}}}};
     for (const auto& [of, sweeps] : ties.told_of) latest.told.push_back({of, sweeps});
     wire::put(out, latest);
 }
@@ -167,8 +168,10 @@ void load_ties(Process& process, wire::Reader& in, Spill* spill) {
     ties.outlasts_turn = latest.flow.turns.outlasts_turn;
     ties.queued_inputs = latest.flow.turns.later.queued_inputs;
     ties.saves_queued_inputs = ties.queued_inputs != 0;
+    ties.timers_turn = latest.flow.turns.later.timers_turn;
     ties.mail.for_each([&](const Event& mail) {
         ties.broadcasts_in_mail += mail.cause == Cause::broadcast ? 1 : 0;
+        ties.has_deadline_mark |= mail.cause == Cause::ripe_deadlines;
         ties.replies_in_mail.add(mail.message);
         if (mail.cause == Cause::input) ties.waiting_inputs.add(mail.input_id());
     });

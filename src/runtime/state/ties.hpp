@@ -22,8 +22,18 @@
 namespace tandem::runtime {
 
 // Only mail is a `broadcast`. When its turn comes, it is handled as a message or dropped.
-// The last three are notes in the mail (execute/mail_notes.hpp).
-enum class Cause : std::uint8_t { input, message, timer, exit, broadcast, watch, call_count, skipped_timer };
+// Those from `watch` on are notes in the mail (execute/mail_notes.hpp).
+enum class Cause : std::uint8_t {
+    input,
+    message,
+    timer,
+    exit,
+    broadcast,
+    watch,
+    call_count,
+    skipped_timer,
+    ripe_deadlines
+};
 
 // Something for a process to handle. `Text` borrows its bytes on the hot path, and owns them when taken from the mail.
 template <class Text>
@@ -32,8 +42,7 @@ struct BasicEvent {
     Text sender;  // For an input, the name of the token that sent it, if that is logged.
     Text message;
     ProducerId producer{};  // This and `seq` are for an input, or are a counter of calls and its count.
-    // In the mail, the id of a watch's letter, of an exit's that has yet to be accepted, or of a timer yet to be tried.
-    std::uint64_t seq = 0;
+    std::uint64_t seq = 0;  // In the mail, the id of a watch's letter, or of an exit's that has yet to be accepted.
 
     [[nodiscard]] BasicEvent<ByteView> view() const { return {cause, sender, message, producer, seq}; }
     [[nodiscard]] ByteView sending_process() const { return cause == Cause::input ? ByteView() : ByteView(sender); }
@@ -90,6 +99,13 @@ struct Waiter {
     friend bool operator==(const Waiter&, const Waiter&) = default;
 };
 
+// See flow/turn_order.hpp.
+struct TimersTurn {
+    bool has_come = false;
+    WallTime passed_since;  // Mail has been going ahead of a due timer since then, unless this is zero.
+    friend bool operator==(const TimersTurn&, const TimersTurn&) = default;
+};
+
 struct Ties {
     std::optional<Parked> parked;
     Spool<Event>
@@ -100,6 +116,7 @@ struct Ties {
     bool saves_queued_inputs = false;      // If not, copies may differ in that count, and it never affects execution.
     std::uint64_t broadcasts_in_mail = 0;  // It follows from the mail.
     RepliesInMail replies_in_mail;         // Likewise.
+    bool has_deadline_mark = false;        // Likewise.
     InputsInMail waiting_inputs;
     bool broadcasts_are_first = false;  // Spares moving them forward again. Never affects execution.
     bool presses_broadcasters = false;  // Until it has none left.
@@ -108,7 +125,8 @@ struct Ties {
     std::uint64_t unsent_leaving = 0;   // So many of those leave its group. It follows from them.
     UnsentAge unsent_age;
 
-    bool outlasts_turn = false;  // Its last turn ran out of time before the mail did.
+    TimersTurn timers_turn;
+    bool outlasts_turn = false;  // In protocol 11: its last turn ran out of time before the mail did.
     protocol_10::Paced paced;
 
     Debt debt;
@@ -134,7 +152,9 @@ struct Ties {
     [[nodiscard]] bool needs_tick_at_once() const {
         return !unsent.empty() || paced.needs_tick_at_once(parked.has_value());
     }
-    [[nodiscard]] bool has_backlog() const { return needs_tick_at_once() || (!mail.empty() && !parked); }
+    [[nodiscard]] bool has_backlog() const {
+        return needs_tick_at_once() || (!mail.empty() && !parked) || timers_turn.has_come;
+    }
     [[nodiscard]] std::size_t first_unsent_weight() const {
         return unsent.empty()
                    ? 0
@@ -142,7 +162,7 @@ struct Ties {
     }
 
     [[nodiscard]] bool has_no_work() const {
-        return !parked && !paced.on_trial && mail.empty() && unsent.empty() && debt == Debt{};
+        return !parked && !paced.on_trial && mail.empty() && unsent.empty() && debt == Debt{} && !timers_turn.has_come;
     }
     [[nodiscard]] bool awaits_sweep() const {
         return !holds.empty() || !told_of.empty() || !claims.empty() || !waiters.empty();
