@@ -1,5 +1,5 @@
 // The rig checks its snapshots all along, so these also show that neither a cut nor a restore hides a change from them.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "protocol/cut_items.hpp"
 #include "protocol/notice.hpp"

@@ -1,4 +1,6 @@
 // However one process is flooded, an event of every other source gets its turn.
+#include <fmt/format.h>
+
 #include <random>
 
 #include "runtime/fixture.hpp"

@@ -11,6 +11,7 @@ namespace tandem::support {
 
 // Returns whether the bug showed, so that a loop over seeds can end there.
 bool shows_known_bug(std::string_view file, int line, const auto& assertion) {
+    constexpr int most_lines_of_an_assertion = 3;
     const std::string_view suite = testing::UnitTest::GetInstance()->current_test_info()->test_suite_name();
     EXPECT_TRUE(suite.starts_with("KnownBug")) << "only a suite whose name begins so may excuse a failure";
     testing::TestPartResultArray results;
@@ -21,7 +22,8 @@ bool shows_known_bug(std::string_view file, int line, const auto& assertion) {
     bool has_shown = false;
     for (int place = 0; place < results.size(); ++place) {
         const testing::TestPartResult& result = results.GetTestPartResult(place);
-        if (result.line_number() != line || result.file_name() != file) {
+        const int lines_below = result.line_number() - line;
+        if (lines_below < 0 || lines_below >= most_lines_of_an_assertion || result.file_name() != file) {
             ADD_FAILURE_AT(result.file_name(), result.line_number()) << result.message();
             continue;
         }
