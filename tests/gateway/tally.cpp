@@ -1,5 +1,5 @@
 // Version 2 counts double and adds a field. Version 3 cannot read the state of either. Version 4 is version 1
-// without a field of Echo. Version 5 tells whoever sends a Say their name.
+// without a field of Echo. Version 5 tells whoever sends a Say their name. Version 6 counts each Pay.
 #include "tally.hpp"
 
 #include <stdexcept>
@@ -15,6 +15,15 @@ struct Echo {
 TANDEM_FIELDS(Echo, bytes)
 #else
 TANDEM_FIELDS(Echo, bytes, remark)
+#endif
+
+#if TALLY_VERSION == 6
+enum class Channel : std::uint8_t { bank, card };
+struct Pay {
+    Channel channel{};
+    std::string note;
+};
+TANDEM_FIELDS(Pay, channel, note)
 #endif
 
 struct Tally {
@@ -45,6 +54,11 @@ struct Tally {
     static void on(tandem::Context& ctx, const Echo& echo) {
         ctx.reply(Line{std::string(echo.bytes, 'x')});
     }
+#if TALLY_VERSION == 6
+    void on(tandem::Context& /*ctx*/, const Pay& /*pay*/) {
+        ++total;
+    }
+#endif
     static void on(tandem::Context& /*ctx*/, const Throw& /*message*/) {
         throw std::runtime_error("as asked");
     }
@@ -56,5 +70,9 @@ TANDEM_FIELDS(Tally, total, note)
 #endif
 
 TANDEM_MODULE(types) {
+#if TALLY_VERSION == 6
+    types.process<Tally, Add, Say, Throw, Echo, Pay>("tally");
+#else
     types.process<Tally, Add, Say, Throw, Echo>("tally");
+#endif
 }

@@ -143,6 +143,14 @@ TEST_F(Json, WhatJsonCannotSayIsStillValidJson) {
     EXPECT_THAT(shown(value), HasSubstr(R"("text":"\ufffd\u0001\ufffd\ufffd")"));
 }
 
+TEST_F(Json, ADoubleBeyondTheExactIntegersDoesNotLookLikeOne) {
+    Everything value;
+    value.ratio = 1.799621740992086e18;
+    EXPECT_THAT(shown(value), HasSubstr(R"("ratio":1799621740992086016.0,)"));
+    value.ratio = 1e18;
+    EXPECT_THAT(shown(value), HasSubstr(R"("ratio":1e+18,)"));
+}
+
 TEST_F(Json, EveryAsciiByteSurvivesAtEveryPlaceInALongString) {
     for (int byte = 0; byte < 0x80; ++byte) {
         for (std::size_t place = 0; place < 20; ++place) {

@@ -2,9 +2,9 @@
 
 #include "base/protocol_12.hpp"
 #include "gateway/http/identity.hpp"
+#include "gateway/http/key_digests.hpp"
 #include "gateway/http/text.hpp"
 #include "gateway/refusal.hpp"
-#include "module/schema/json.hpp"
 #include "protocol/expiring_producer.hpp"
 #include "protocol/sender_limits.hpp"
 
@@ -53,17 +53,6 @@ void BinaryInputs::take_input(const Grant& token, const from_client::Input& inpu
     }
 }
 
-// By its value, as over HTTP, since the repeat may come from another build of the program, or another program.
-InputDigest BinaryInputs::digest_under_key(const Grant& token, ByteView message) const {
-    const Schema* schema = schemas_.clients_schema_of(message);
-    if (schema == nullptr) schema = services_.catalog.schema_of(message);
-    const auto* const type = schema == nullptr ? nullptr : schema->find_message(schema::fingerprint_in(message));
-    Buffer json;
-    if (type == nullptr || value_to_json(*schema, type->type, message.substr(sizeof type->fingerprint), json))
-        return digest_from(hash64(message, hash64(holder_of(token))));
-    return digests_of_json(type->name, json.view(), holder_of(token)).by_value;
-}
-
 void BinaryInputs::pass_on(const Grant& token, const from_client::Input& input, ByteView key,
                            std::shared_ptr<Caller>& caller, ByteView message, InputNotes notes) {
     if (token.limits.is_narrow() && !message.empty()) require_message(token, name_of(message));
@@ -77,7 +66,9 @@ void BinaryInputs::pass_on(const Grant& token, const from_client::Input& input, 
     if (!key.empty()) {
         name_by_key(key, request, notes);
         notes.keeps_refusal = services_.calls().speaks(since::kept_refusals);
-        notes.digest = digest_under_key(token, input.message);
+        const Schema* const clients = schemas_.clients_schema_of(input.message);
+        note_key_digests(services_, token, clients != nullptr ? clients : services_.catalog.schema_of(input.message),
+                         input.message, notes);
     } else if (input.seq == 1 || has_expiring_producer()) {
         notes.producer = producer_name_;
     }

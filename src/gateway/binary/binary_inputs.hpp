@@ -22,7 +22,6 @@ public:
 
 private:
     void take_input(const Grant& token, const from_client::Input& input, ByteView key, std::shared_ptr<Caller>& caller);
-    [[nodiscard]] InputDigest digest_under_key(const Grant& token, ByteView message) const;
     void pass_on(const Grant& token, const from_client::Input& input, ByteView key, std::shared_ptr<Caller>& caller,
                  ByteView message, InputNotes notes);
     [[nodiscard]] std::string_view name_of(ByteView message) const;

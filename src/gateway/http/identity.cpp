@@ -118,10 +118,4 @@ void name_by_key(std::string_view key, request::Input& input, InputNotes& notes)
     input.seq = 0;
 }
 
-// Not its secret, which a restored cluster does not share, so that a key outlives a token that is made anew.
-std::string holder_of(const Grant& token) {
-    if (token.person) return wire::encode(token.owner);  // Their groups may change.
-    return wire::encode(token.owner) + wire::encode(token.role) + token.prefix;
-}
-
 }  // namespace tandem::gateway

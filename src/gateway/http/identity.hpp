@@ -3,7 +3,6 @@
 
 #include <string_view>
 
-#include "gateway/access.hpp"
 #include "protocol/input_notes.hpp"
 #include "protocol/requests.hpp"
 
@@ -23,9 +22,5 @@ std::string unquoted_key(std::string_view header);
 KeyId key_id(std::string_view key);
 // For a key that is not in a header, and so is never quoted.
 void name_by_key(std::string_view key, request::Input& input, InputNotes& notes);
-
-// The `sender` in the digest of an input with a key. A key is anybody's to guess, so only the token that used it may
-// repeat it and get the reply.
-std::string holder_of(const Grant& token);
 
 }  // namespace tandem::gateway

@@ -7,6 +7,7 @@
 #include "gateway/http/accept.hpp"
 #include "gateway/http/identity.hpp"
 #include "gateway/http/json_fields.hpp"
+#include "gateway/http/key_digests.hpp"
 #include "gateway/http/routes.hpp"
 #include "gateway/http/text.hpp"
 #include "protocol/bare_commands.hpp"
@@ -82,7 +83,8 @@ struct JsonInput {
         }
         is_key_withheld = false;
         catalog.note_modules(notes);
-        const JsonDigests digests = digests_of_json(name, json, input.seq == 0 ? holder_of(token) : std::string());
+        if (input.seq == 0) return note_key_digests(services, token, name, json, input.message, notes);
+        const JsonDigests digests = digests_of_json(name, json);
         notes.digest = digests.by_value;
         if (digests.former != digests.by_value) notes.former_digest = digests.former;
     }

@@ -35,6 +35,8 @@ enum class Handling : bool { strict, lenient };
 // For people: as value_to_json and message_to_json, with each enumerator's name in place of its number.
 [[nodiscard]] Problem value_with_names(const Schema& schema, TypeId type, ByteView value, Buffer& out);
 [[nodiscard]] Problem message_with_names(const Schema& schema, ByteView message, Buffer& out);
+// As value_with_names, but no two values look alike: a text that is not UTF-8 is a list of its bytes.
+[[nodiscard]] Problem value_to_exact_json(const Schema& schema, TypeId type, ByteView value, Buffer& out);
 // Of a struct, only the fields that have these names.
 [[nodiscard]] Problem fields_to_json(const Schema& schema, TypeId type, ByteView value,
                                      std::span<const std::string> names, Buffer& out, const Schema* current);
@@ -44,7 +46,8 @@ enum class Handling : bool { strict, lenient };
 
 // Writes a quoted JSON string. Bytes that are not UTF-8 become U+FFFD.
 void append_json_string(std::string_view text, Buffer& out);
-// One that is not finite becomes a string.
+// One that is not finite becomes a string. One beyond 2^53 never looks like an integer, which readers keep in a type of
+// its own.
 void append_json_real(double number, Buffer& out);
 
 }  // namespace tandem::schema

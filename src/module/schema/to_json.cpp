@@ -51,6 +51,11 @@ public:
         return *this;
     }
 
+    JsonEncoder& keeping_every_byte() {
+        keeps_every_byte_ = true;
+        return *this;
+    }
+
     void whole(TypeId id) {
         root_ = id;
         value(id, Width::compact);
@@ -80,7 +85,7 @@ private:
         } else if (type.kind == Kind::floating) {
             floating(type);
         } else if (type.kind == Kind::text) {
-            append_json_string(in_.take(in_.count(1)), out_);
+            text(in_.take(in_.count(1)));
         } else if (type.kind == Kind::structure) {
             structure(type);
         } else if (type.kind == Kind::boolean) {
@@ -130,6 +135,16 @@ private:
     [[nodiscard]] const description::Enumerator* enumerator_of_lost_enum(TypeId id, std::uint64_t bits) const {
         if (current_ == nullptr || current_->is_of_0_4() || schema_.enum_of(id) == nullptr) return nullptr;
         return find_number(*schema_.enum_of(id), bits);
+    }
+
+    void text(std::string_view bytes) {
+        if (!keeps_every_byte_ || is_utf8(bytes)) return append_json_string(bytes, out_);
+        char separator = '[';
+        for (const char byte : bytes) {
+            write_raw(out_, std::exchange(separator, ','));
+            append_number(std::uint64_t{static_cast<unsigned char>(byte)}, out_);
+        }
+        write_raw(out_, ']');
     }
 
     void floating(const Type& type) {
@@ -197,6 +212,7 @@ private:
     const Schema* current_;
     TypeId root_ = 0;
     bool names_enumerators_ = false;
+    bool keeps_every_byte_ = false;
     std::map<TypeId, const Enum*> current_enums_;
     Input in_;
     Path& path_;
@@ -240,7 +256,10 @@ void append_json_string(std::string_view text, Buffer& out) {
 void append_json_real(double number, Buffer& out) {
     if (std::isnan(number)) return out.append("\"NaN\"");
     if (std::isinf(number)) return out.append(number > 0 ? "\"Infinity\"" : "\"-Infinity\"");
+    const std::size_t start = out.size();
     append_number(number, out);
+    constexpr double exact_below = 0x1p53;
+    if (std::abs(number) >= exact_below && out.view().find('e', start) == std::string_view::npos) out.append(".0");
 }
 
 Problem value_to_json(const Schema& schema, TypeId type, ByteView value, Buffer& out, const Schema* current) {
@@ -264,6 +283,13 @@ Problem value_with_names(const Schema& schema, TypeId type, ByteView value, Buff
     Path path(Origin::module);
     return attempt(schema.type(type).name, path, out,
                    [&] { JsonEncoder(schema, nullptr, value, path, out).naming_enumerators().whole(type); });
+}
+
+Problem value_to_exact_json(const Schema& schema, TypeId type, ByteView value, Buffer& out) {
+    Path path(Origin::module);
+    return attempt(schema.type(type).name, path, out, [&] {
+        JsonEncoder(schema, nullptr, value, path, out).naming_enumerators().keeping_every_byte().whole(type);
+    });
 }
 
 Problem message_with_names(const Schema& schema, ByteView message, Buffer& out) {

@@ -16,7 +16,8 @@ public:
     [[nodiscard]] std::optional<bool> had_other_input() const;
 
     [[nodiscard]] bool differs(const auto& differs_from) const {
-        return differs_from(digest_) && (notes_.former_digest == 0 || differs_from(notes_.former_digest));
+        const auto other_differs = [&](InputDigest other) { return other == 0 || differs_from(other); };
+        return differs_from(digest_) && other_differs(notes_.former_digest) && other_differs(notes_.respelt_digest);
     }
 
     // An input that only an earlier module accepts has no message either, but it has its digest.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/json.hpp>
+#include <iomanip>
 #include <iostream>
 #include <iterator>
 #include <sstream>
@@ -106,6 +107,11 @@ std::string fresh_key() {
     return make_token().substr(0, digits);
 }
 
+// A box takes quotes off the header, but not off a key that a library sends.
+std::string as_header(const std::string& key) {
+    return key.starts_with('"') ? (std::ostringstream() << std::quoted(key)).str() : key;
+}
+
 void send(Session& session, const SendOptions& options) {
     rest::Request request{"POST",
                           rest::process_path(options.process) + "/inputs/" + rest::percent_encode(options.message),
@@ -113,7 +119,7 @@ void send(Session& session, const SendOptions& options) {
     const bool own_key = options.producer.empty() && options.key.empty();
     const std::string key = own_key ? fresh_key() : options.key;
     if (options.producer.empty()) {
-        request.headers = {{"Idempotency-Key", key}};
+        request.headers = {{"Idempotency-Key", as_header(key)}};
     } else {
         request.headers = {{"Tandem-Producer", options.producer}, {"Tandem-Seq", std::to_string(options.seq)}};
         if (options.acknowledged) request.headers["Tandem-Acknowledged"] = std::to_string(*options.acknowledged);
