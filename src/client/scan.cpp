@@ -158,7 +158,7 @@ void Scan::open(const std::string& target) {
 // The lines are read by the module's types, so the module must be the same before and after the cut.
 void Scan::try_to_open(const std::string& target) {
     const std::string description = fetch_description();
-    connection_.emplace(boxes_.cluster(), boxes_.endpoint(), patience_);
+    connection_.emplace(boxes_.cluster(), boxes_.endpoint(), patience_, boxes_.watch());
     rest::Response response = connection_->open({.target = target, .headers = headers_}, patience_);
     while (!response.ok() && connection_->read_some(response.body, patience_)) continue;
     require_ok(response);

@@ -1,6 +1,7 @@
 // How commands, backups, scans and the bridges to Kafka judge an answer, and a silence.
 #include <gtest/gtest.h>
 
+#include <atomic>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
@@ -43,6 +44,60 @@ TEST(Connection, ToASilentBoxIsGivenUpLongBeforeASlowAnswerWouldBe) {
     Client client({.endpoints = {url_of(silent), url_of(living)}}, slow);
     const std::jthread server([&] { context.run_for(slow); });
     EXPECT_EQ(client.call({.target = "/"}, slow).status, 200);
+}
+
+// Answers each request at once, but "/slow" only once it has been pinged twice.
+class PingedBox {
+public:
+    [[nodiscard]] std::string url() const { return "http://127.0.0.1:" + std::to_string(port_); }
+    [[nodiscard]] int slow_requests() const { return slow_requests_; }
+    void start() {
+        accept();
+        server_ = std::jthread([this] { context_.run(); });
+    }
+    ~PingedBox() { context_.stop(); }
+
+private:
+    using Socket = boost::asio::ip::tcp::socket;
+
+    static void answer(Socket& socket) {
+        boost::system::error_code ignored;
+        boost::asio::write(socket, boost::asio::buffer(std::string("HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")),
+                           ignored);
+    }
+    void accept() {
+        acceptor_.async_accept([this](const auto& /*error*/, Socket socket) {
+            std::string request;
+            boost::system::error_code ignored;
+            boost::asio::read_until(socket, boost::asio::dynamic_buffer(request), "\r\n\r\n", ignored);
+            if (request.starts_with("GET /slow")) {
+                ++slow_requests_;
+                slow_ = std::move(socket);
+            } else {
+                answer(socket);
+                if (slow_.is_open() && ++pings_ >= 2) answer(slow_);
+            }
+            accept();
+        });
+    }
+
+    boost::asio::io_context context_;
+    boost::asio::ip::tcp::acceptor acceptor_{context_, {boost::asio::ip::address_v4::loopback(), 0}};
+    std::uint16_t port_ = acceptor_.local_endpoint().port();
+    Socket slow_{context_};
+    std::atomic<int> slow_requests_ = 0;
+    int pings_ = 0;
+    std::jthread server_;
+};
+
+TEST(Connection, LeavesABoxThatDiesAmidALongRequestButNotOneThatIsSlow) {
+    const PingedBox dead;  // The kernel takes its connections and requests.
+    PingedBox slow;
+    slow.start();
+    constexpr std::chrono::seconds patience(60);
+    Client client({.endpoints = {dead.url(), slow.url()}}, patience);
+    EXPECT_EQ(client.call({.target = "/slow"}, patience).status, 200);
+    EXPECT_EQ(slow.slow_requests(), 1);
 }
 
 }  // namespace

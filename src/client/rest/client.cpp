@@ -5,6 +5,8 @@
 #include <numeric>
 #include <thread>
 
+#include "client/rest/box_watch.hpp"
+
 namespace tandem::rest {
 namespace {
 
@@ -23,12 +25,14 @@ std::size_t endpoint_after(std::size_t place, std::size_t count) {
     return (place + step) % count;
 }
 
-Client::Client(ClusterFile cluster, Duration patience) : cluster_(std::move(cluster)), patience_(patience) {}
+Client::Client(ClusterFile cluster, Duration patience)
+    : cluster_(std::move(cluster)), patience_(patience), watch_(std::make_shared<BoxWatch>(cluster_)) {}
 
 Response Client::call(const Request& request, Duration expected) {
     const Instant deadline = steady_now() + patience_;
     const std::size_t endpoints = cluster_.endpoints.size();
     repeated_ = false;
+    watch_->begin_request();
     std::string trouble;
     std::size_t refusals_in_a_row = 0;
     std::size_t unconnected = 0;
@@ -38,7 +42,7 @@ Response Client::call(const Request& request, Duration expected) {
         try {
             const Duration to_connect = first_time_to_connect * static_cast<int>(1 + unconnected++ / endpoints);
             if (!connection_)
-                connection_ = std::make_unique<Connection>(cluster_, endpoint(), std::min(to_connect, timeout));
+                connection_ = std::make_unique<Connection>(cluster_, endpoint(), std::min(to_connect, timeout), watch_);
             unconnected = 0;
             Response response = connection_->call(request, timeout);
             if (response.headers.contains("connection") && response.headers["connection"] == "close")

@@ -18,7 +18,7 @@ public:
 
     // The first answer that is not "try again" (429, 503 or a proxy's error). Throws Unreachable once patience has run
     // out, or at once if nothing listens on any endpoint. Each try waits longer than the last, starting from
-    // `expected`.
+    // `expected`, but leaves a box that has died within about three seconds.
     Response call(const Request& request, Duration expected = std::chrono::seconds(2));
 
     // The same, but returns the body, and throws std::runtime_error with the cause unless the request succeeded.
@@ -37,10 +37,13 @@ public:
     // Where the next request goes first.
     [[nodiscard]] const std::string& endpoint() const { return cluster_.endpoints[endpoint_]; }
     [[nodiscard]] const ClusterFile& cluster() const { return cluster_; }
+    // For a stream's own connection.
+    [[nodiscard]] const std::shared_ptr<BoxWatch>& watch() const { return watch_; }
 
 private:
     ClusterFile cluster_;
     Duration patience_;
+    std::shared_ptr<BoxWatch> watch_;
     std::size_t endpoint_ = 0;
     std::unique_ptr<Connection> connection_;
     std::string last_trouble_;  // Why a box could not answer, in any try of the latest command.

@@ -9,9 +9,11 @@
 #include <boost/beast/http/write.hpp>
 #include <boost/json/parse.hpp>
 #include <boost/url.hpp>
+#include <climits>
 #include <optional>
 #include <sstream>
 
+#include "client/rest/box_watch.hpp"
 #include "client/socket.hpp"
 
 namespace tandem::rest {
@@ -22,8 +24,8 @@ using boost::system::error_code;
 // HTTP over the same socket as the C++ client's, so that both trust a box by the same rules.
 class Connection::Exchange {
 public:
-    Exchange(const ClusterFile& cluster, const std::string& endpoint, Instant deadline)
-        : endpoint_(endpoint), token_(cluster.token), token_source_(cluster.token_source) {
+    Exchange(const ClusterFile& cluster, const std::string& endpoint, Instant deadline, std::shared_ptr<BoxWatch> watch)
+        : endpoint_(endpoint), token_(cluster.token), token_source_(cluster.token_source), watch_(std::move(watch)) {
         client::Target target = client::targets_of({.endpoints = {endpoint}, .ca = cluster.ca}).front();
         authority_ = boost::urls::parse_uri(endpoint)->encoded_host_and_port();
         std::string failure;
@@ -105,9 +107,16 @@ private:
 
     void await(int events, Instant deadline) const {
         pollfd watched{.fd = socket_->fd(), .events = static_cast<decltype(pollfd::events)>(events)};
-        const std::int64_t left = std::chrono::ceil<std::chrono::milliseconds>(deadline - steady_now()).count();
-        if (left <= 0) fail("no answer in time");
-        ::poll(&watched, 1, static_cast<int>(std::min<std::int64_t>(left, std::numeric_limits<int>::max())));
+        const auto is_ready_within = [&](Duration time) {
+            const std::int64_t milliseconds = std::chrono::ceil<std::chrono::milliseconds>(time).count();
+            return ::poll(&watched, 1, static_cast<int>(std::min<std::int64_t>(milliseconds, INT_MAX))) != 0;
+        };
+        const Duration left = deadline - steady_now();
+        if (left <= Duration{}) fail("no answer in time");
+        const bool watches = watch_ && left > BoxWatch::quiet + BoxWatch::first_allowed;
+        if (is_ready_within(watches ? BoxWatch::quiet : left)) return;
+        if (watches && watch_->is_dead(endpoint_, deadline) && !is_ready_within({}))
+            fail("it has gone silent, while other boxes answer");
     }
 
     [[noreturn]] void fail(std::string_view reason) const {
@@ -117,14 +126,16 @@ private:
     std::string endpoint_;
     std::string token_;
     std::shared_ptr<const TokenSource> token_source_;
+    std::shared_ptr<BoxWatch> watch_;
     std::string authority_;
     std::unique_ptr<client::Socket> socket_;
     Buffer unread_;
     std::unique_ptr<Parser> parser_;
 };
 
-Connection::Connection(const ClusterFile& cluster, const std::string& endpoint, Duration timeout)
-    : exchange_(std::make_unique<Exchange>(cluster, endpoint, steady_now() + timeout)) {}
+Connection::Connection(const ClusterFile& cluster, const std::string& endpoint, Duration timeout,
+                       std::shared_ptr<BoxWatch> watch)
+    : exchange_(std::make_unique<Exchange>(cluster, endpoint, steady_now() + timeout, std::move(watch))) {}
 
 Connection::~Connection() = default;
 
@@ -143,10 +154,13 @@ bool Connection::read_some(std::string& body, Duration timeout) {
     return exchange_->read_some(body, steady_now() + timeout);
 }
 
-bool Response::asks_to_retry() const {
+bool Response::is_of_a_box() const {
     const auto type = headers.find("content-type");
-    if (type != headers.end() && type->second.starts_with("application/problem+json"))
-        return status == 429 || status == 503;
+    return type != headers.end() && type->second.starts_with("application/problem+json");
+}
+
+bool Response::asks_to_retry() const {
+    if (is_of_a_box()) return status == 429 || status == 503;
     const bool is_too_large_for_a_proxy = status == 413 || status == 414 || status == 431;
     const bool names_version = status == 412 && headers.contains("etag");
     return status >= 300 && !is_too_large_for_a_proxy && !names_version;

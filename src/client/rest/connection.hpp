@@ -26,6 +26,7 @@ struct Response {
     [[nodiscard]] bool ok() const { return status / 100 == 2; }
     // So does an error that is no box's, which counts as a lost connection: the request may have taken effect.
     [[nodiscard]] bool asks_to_retry() const;
+    [[nodiscard]] bool is_of_a_box() const;  // For an error.
     [[nodiscard]] boost::json::value json() const;
     [[nodiscard]] std::string problem() const;  // The cause of an error, in words.
 };
@@ -40,10 +41,14 @@ struct Refused : Unreachable {
     using Unreachable::Unreachable;
 };
 
+class BoxWatch;
+
 class Connection {
 public:
-    // An https endpoint must show a certificate for its address, signed by the cluster's authority.
-    Connection(const ClusterFile& cluster, const std::string& endpoint, Duration timeout);
+    // An https endpoint must show a certificate for its address, signed by the cluster's authority. With a watch, every
+    // wait also ends once that finds the box dead.
+    Connection(const ClusterFile& cluster, const std::string& endpoint, Duration timeout,
+               std::shared_ptr<BoxWatch> watch = nullptr);
     Connection(const Connection&) = delete;
     Connection& operator=(const Connection&) = delete;
     ~Connection();

@@ -80,7 +80,8 @@ void export_states(Session& session, const ExportOptions& options) {
     std::optional<Progress> progress;
     if (::isatty(STDOUT_FILENO) != 1) progress.emplace("Exporting", total);
 
-    rest::Connection connection(session.client().cluster(), session.client().endpoint(), session.timeout());
+    rest::Connection connection(session.client().cluster(), session.client().endpoint(), session.timeout(),
+                                session.client().watch());
     const std::string fields = rest::percent_encode(fmt::format("{}", fmt::join(options.fields, ",")));
     rest::Response response =
         connection.open({.target = fmt::format("/v1/states?prefix={}&fields={}", prefix, fields)}, session.timeout());
