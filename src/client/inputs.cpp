@@ -56,7 +56,7 @@ void Inputs::stage(std::string_view process, ByteView message, Client::OnOutcome
     call.order = ++added_;
     call.next = nullptr;
     call.status.reset();
-    call.is_uncompared = call.was_overtaken = call.is_adrift = false;
+    call.is_uncompared = call.was_overtaken = call.is_adrift = call.had_twin = false;
     call.refusal.reset();
     call.first_sent = {};
     call.bytes = message;
@@ -118,7 +118,7 @@ void Inputs::transmit(Process& process, std::size_t most) {
         }
         call.sent_first = &call == process.first;
         if (call.first_sent == WallTime{}) call.first_sent = rough_wall_time();
-        ++call.copies;
+        call.had_twin |= call.copies++ != 0;
     }
 }
 
@@ -169,11 +169,15 @@ Inputs::Call* Inputs::take_answered(CallId id) {
     return &call;
 }
 
-void Inputs::on_saved(CallId id, ByteView reply) {
+void Inputs::on_saved(CallId id, ByteView reply, bool is_duplicate) {
     Call* const call = take_answered(id);
     if (call == nullptr) return;
     if (!call->status && (call->refusal ? call->is_uncompared : reply == perhaps_refused_notice())) {
         conclude(*call, Status::abandoned, outcome_lost);
+    } else if (!call->status && call->is_uncompared && is_duplicate && !call->is_adrift && !call->had_twin) {
+        // No earlier copy can have used its number, so this client has lost count.
+        call->to->abandoned = true;
+        conclude(*call, Status::abandoned, numbers_lost);
     } else if (!call->status && call->refusal) {
         conclude(*call, Status::refused, *call->refusal);
     } else if (!call->status || (call->status == Status::saved && !reply.empty())) {

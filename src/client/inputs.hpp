@@ -53,7 +53,7 @@ public:
     // Only a hint, which saves waiting for memory: these frames of to_client::Any are about to be handled.
     void expect_answers(ByteView frames);
     // `id` counts from zero. One that is not awaited is ignored.
-    void on_saved(CallId id, ByteView reply);
+    void on_saved(CallId id, ByteView reply, bool is_duplicate = false);
     void on_gap(CallId id, std::uint64_t expected);
     void on_failed(CallId id, to_client::Fault fault, ByteView detail);
     void on(const to_client::Uncompared& frame);
@@ -80,6 +80,7 @@ private:
         bool was_overtaken = false;            // A stray copy of it came before its blank.
         bool sent_first = false;               // All before it were saved when its latest copy was sent.
         bool is_adrift = false;                // A copy went unanswered.
+        bool had_twin = false;                 // A copy was sent while another awaited its answer.
         ClientError::Kind kind{};              // Of a refusal.
         std::string bytes;                     // The message; once it has a status, the reply or the detail.
         std::unique_ptr<std::string> refusal;  // While this is set, a blank is sent in its place.

@@ -161,7 +161,7 @@ bool Session::receive(Instant now) {
                                   [this](const to_client::Gap& frame) { inputs_.on_gap(frame.id, frame.expected); },
                                   [this](const to_client::Saved& frame) {
                                       ++answers_;
-                                      inputs_.on_saved(frame.id, frame.reply);
+                                      inputs_.on_saved(frame.id, frame.reply, frame.duplicate);
                                   },
                                   [this](const to_client::Uncompared& frame) { inputs_.on(frame); },
                                   [this](const to_client::Expired& frame) { inputs_.on(frame); },

@@ -121,7 +121,7 @@ class Numbers(unittest.TestCase):
         stories: list[list[Answer]] = [
             [{"status": "duplicate", "forgotten": True, "perhaps_refused": True}],
             [{"status": "refused", "detail": "not yet"}, {"status": "duplicate", "compared": False, "next": 3}],
-            [{"status": "duplicate", "compared": False, "next": 4}],
+            [{"status": "unknown"}, {"status": "duplicate", "compared": False, "next": 4}],
             [{"status": "duplicate", "compared": False, "next": 9}],
         ]
         for place, answers in enumerate(stories):

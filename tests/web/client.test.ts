@@ -17,7 +17,8 @@ test("64-bit integers keep every digit in an input, a reply, the state and a rec
     assert.deepEqual(await client.ask("tally/big", "Add", { amount: total }), { total });
     assert.equal((await client.inspect("tally/big"))?.state.total, total);
     for await (const record of await client.follow("tally/big", { after: 0 })) {
-        assert.deepEqual(record, { number: 1, missed: 0, type: "Total", body: { total } });
+        // A reader that stores a copy of the record must find its era there.
+        assert.deepEqual({ ...record }, { number: 1, era: record.era, missed: 0, type: "Total", body: { total } });
         break;
     }
 });
@@ -71,8 +72,10 @@ test("any key reaches its process, and a stream with no position starts now", as
     await client.send(name, "Note", { text: "old" });
     const records = await client.follow(name);
     await client.send(name, "Note", { text: "new\n\nid: 9" });
-    assert.deepEqual((await records.next()).value, {
+    const record = (await records.next()).value;
+    assert.deepEqual(record, {
         number: 2,
+        era: record?.era,
         missed: 0,
         type: "Note",
         body: { text: "new\n\nid: 9" },

@@ -174,7 +174,7 @@ test("what the cluster has forgotten is neither saved nor refused", () => {
     const stories: Answer[][] = [
         [{ status: "duplicate", forgotten: true, perhaps_refused: true }],
         [{ status: "refused", detail: "not yet" }, uncompared(3)],
-        [uncompared(4)],
+        [{ status: "unknown" }, uncompared(4)],
         [uncompared(9)],
     ];
     for (const [value, answers] of stories.entries()) {

@@ -163,7 +163,7 @@ class Numbering:
     def settle(self, answers: Sequence[Answer]) -> bool:
         """Takes an answer for each line in flight. Returns whether there was progress."""
         sent = self.queue[:self._in_flight]
-        self._sent = max(self._sent, sent[-1].seq)
+        sent_before, self._sent = self._sent, max(self._sent, sent[-1].seq)
         if answers[0]["status"] == "expired":
             self._renew(answers[0])
             return False
@@ -173,7 +173,8 @@ class Numbering:
         has_progress = is_behind_reuse = False
         for item, answer in zip(sent, answers):
             status = answer["status"]
-            if "compared" in answer and answer["next"] > self._sent + 1:
+            is_new_yet_repeat = status == "duplicate" and item.seq > sent_before
+            if "compared" in answer and (is_new_yet_repeat or answer["next"] > self._sent + 1):
                 dead_end = _NUMBER_TAKEN  # As when this machine was put back to a snapshot.
                 item.caller.failed(item, self._doubt(dead_end))
             elif status == "saved" or status == "duplicate" or "by_handler" in answer:

@@ -184,6 +184,7 @@ export class Numbering {
             return false;
         }
         const sent = this.queue.splice(0, this.inFlight);
+        const sentBefore = this.sent;
         this.sent = Math.max(this.sent, sent.at(-1)?.seq ?? 0);
         this.inFlight = 0;
         // Behind another line, a gap would mean only that this one overtook it.
@@ -194,7 +195,8 @@ export class Numbering {
         for (const [line, input] of sent.entries()) {
             const answer = answers[line] ?? { status: "unknown" };
             if (isUnanswered(answer)) this.adrift = Math.max(this.adrift, input.seq);
-            if ("compared" in answer && (answer.next ?? 0) > this.sent + 1) {
+            const isNewYetRepeat = answer.status === "duplicate" && input.seq > sentBefore;
+            if ("compared" in answer && (isNewYetRepeat || (answer.next ?? 0) > this.sent + 1)) {
                 deadEnd = numberTaken; // As when this machine was put back to a snapshot.
                 input.reject(this.doubt(deadEnd));
             } else if (answer.status === "saved" || answer.status === "duplicate") {

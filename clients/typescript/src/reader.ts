@@ -33,8 +33,6 @@ export class Reader {
                 era: this.era,
                 missed: event.number - this.after - 1,
             };
-            // Hidden, so that a record prints and compares alike whenever it is read.
-            Object.defineProperty(record, "era", { enumerable: false });
             if (this.wasReset) record.reset = true;
             this.wasReset = false;
             this.after = event.number;

@@ -41,6 +41,10 @@ record Answer(Status status, JsonNode line) {
         return status == Status.UNKNOWN && !has("taken");
     }
 
+    boolean isDuplicate() {
+        return line.path("status").asText().equals("duplicate");
+    }
+
     String detail() {
         return line.path("detail").asText();
     }

@@ -31,8 +31,8 @@ final class Batch {
     private int failures;
 
     /** Takes the first destinations out of the queue, at least one. */
-    Batch(ArrayDeque<Destination> waiting, int mostLines, int mostBytes) {
-        lines = new Lines(mostLines, mostBytes);
+    Batch(ArrayDeque<Destination> waiting, Lines lines) {
+        this.lines = lines;
         while (!waiting.isEmpty()) {
             int added = waiting.element().addTo(lines);
             if (added == 0) {
@@ -45,13 +45,13 @@ final class Batch {
 
     void post(Boxes boxes) {
         Timing timing = boxes.timing();
-        if (lines.wantsReply() && failures > 0) {
+        if (lines.waitsForReply() && failures > 0) {
             double silence = Math.max(timing.silence(), Math.min(LONGEST_REPLY, timing.patience()));
             timing = new Timing(timing.heartbeat(), silence, timing.patience());
         }
         Request request = Request.of("POST", "/v1/inputs", lines.bytes());
         Exchange exchange =
-                new Exchange(boxes, request.accepting(lines.wantsReply() ? ANSWERS : NO_WAITING), failures, timing);
+                new Exchange(boxes, request.accepting(lines.waitsForReply() ? ANSWERS : NO_WAITING), failures, timing);
         try {
             answers = exchange.whole(this::parse);
             isAnswered = true;

@@ -27,6 +27,11 @@ final class Destination {
         return underWay().queue.isEmpty();
     }
 
+    /** When the first input was found to have a deferred reply, or NaN. It must not be idle. */
+    double deferredAt() {
+        return underWay().queue.element().deferredAt;
+    }
+
     void add(OpenInput input) {
         if (!waiting.isEmpty() || !admit(input)) {
             waiting.add(input);

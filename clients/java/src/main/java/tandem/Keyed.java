@@ -37,10 +37,20 @@ final class Keyed extends Sequence {
     @Override
     boolean settle(List<Answer> answers) {
         List<OpenInput> stillOpen = new ArrayList<>();
+        boolean hasProgress = false;
         for (Answer answer : answers) {
             OpenInput input = queue.remove();
+            hasProgress |= answer.status() == Answer.Status.APPLIED;
             switch (answer.status()) {
-                case APPLIED -> input.conclude(process, answer);
+                case APPLIED -> {
+                    if (input.awaitsReply(answer)) {
+                        input.wasSent = true;
+                        input.isAdrift = true;
+                        stillOpen.add(input);
+                    } else {
+                        input.conclude(process, answer);
+                    }
+                }
                 case REUSED -> input.fail(TandemException.refused(answer.detail()));
                 case REFUSED -> refuse(input, answer);
                 default -> {
@@ -51,7 +61,7 @@ final class Keyed extends Sequence {
             }
         }
         putBack(stillOpen);
-        return stillOpen.size() < answers.size();
+        return hasProgress || stillOpen.size() < answers.size();
     }
 
     @Override

@@ -14,12 +14,15 @@ final class Lines {
 
     private final int mostLines;
     private final int mostBytes;
+    private final boolean mayWait;
     private byte[] bytes = new byte[512];
     private int size;
     private int count;
-    private boolean wantsReply;
+    private boolean waitsForReply;
 
-    Lines(int mostLines, int mostBytes) {
+    /** Unless it may wait for a deferred reply, the asks of many processes share it. */
+    Lines(int mostLines, int mostBytes, boolean mayWait) {
+        this.mayWait = mayWait;
         this.mostLines = mostLines;
         this.mostBytes = mostBytes;
     }
@@ -31,8 +34,8 @@ final class Lines {
         byte[] numbered = ascii(",\"producer\":\"" + producer.name() + "\",\"seq\":");
         long now = Clock.wallSeconds();
         for (OpenInput input : inputs) {
-            // An ask travels with no other process's lines, since its reply may be slow.
-            if (wantsReply || count == mostLines || input.caller.wantsReply() && before > 0) {
+            // An ask that waits travels with no other process's lines, since its reply may be slow.
+            if (waitsForReply || count == mostLines || mayWait && input.caller.wantsReply() && before > 0) {
                 break;
             }
             int start = size;
@@ -53,8 +56,12 @@ final class Lines {
                 break;
             }
             ++count;
-            wantsReply = input.caller.wantsReply();
             input.firstSent = input.firstSent == 0 ? now : input.firstSent;
+            if (input.caller.wantsReply()) {
+                waitsForReply = mayWait;
+                input.willAskAgain = !mayWait;
+                break;
+            }
         }
         return count - before;
     }
@@ -67,8 +74,8 @@ final class Lines {
         return size;
     }
 
-    boolean wantsReply() {
-        return wantsReply;
+    boolean waitsForReply() {
+        return waitsForReply;
     }
 
     byte[] bytes() {

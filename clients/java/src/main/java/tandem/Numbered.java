@@ -30,6 +30,7 @@ final class Numbered extends Sequence {
         final List<OpenInput> stillOpen = new ArrayList<>();
         /** Why this producer's numbers are of no more use, or null. */
         String deadEnd;
+        long sentBefore;
         boolean isBehindReuse;
         boolean hasProgress;
     }
@@ -59,13 +60,14 @@ final class Numbered extends Sequence {
     @Override
     boolean settle(List<Answer> answers) {
         Answer first = answers.get(0);
+        Round round = new Round();
+        round.sentBefore = sent;
         Iterator<OpenInput> inFlight = queue.iterator();
         answers.forEach(answer -> sent = Math.max(sent, inFlight.next().seq));
         if (first.status() == Status.EXPIRED) {
             renew(first);
             return false;
         }
-        Round round = new Round();
         // Behind another line, a gap would mean only that this one overtook it.
         round.deadEnd = first.status() == Status.GAP ? FORGOTTEN : null;
         for (Answer answer : answers) {
@@ -97,9 +99,13 @@ final class Numbered extends Sequence {
 
     private void settle(OpenInput input, Answer answer, Round round) {
         Status status = answer.status();
-        if (answer.has("compared") && answer.next() > sent + 1) {
+        boolean isNewYetRepeat = answer.isDuplicate() && input.seq > round.sentBefore;
+        if (answer.has("compared") && (isNewYetRepeat || answer.next() > sent + 1)) {
             round.deadEnd = NUMBER_TAKEN; // As when this machine was put back to a snapshot.
             input.fail(TandemException.doubt(process, NUMBER_TAKEN));
+        } else if (status == Status.APPLIED && input.awaitsReply(answer)) {
+            used = Math.max(used, input.seq);
+            round.stillOpen.add(input);
         } else if (status == Status.APPLIED) {
             conclude(input, answer);
         } else if (status != Status.REUSED && status != Status.REFUSED || round.isBehindReuse) {

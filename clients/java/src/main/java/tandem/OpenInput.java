@@ -7,6 +7,7 @@ import tandem.TandemException.Kind;
 /** An input that has no outcome yet. The sender's lock guards it. */
 final class OpenInput {
     static final String OUTCOME_LOST = "the cluster no longer knows what became of it";
+    private static final double LONGEST_REPLY_SECONDS = 20;
 
     /** Hears each input's outcome once, under the sender's lock. */
     interface Caller {
@@ -39,6 +40,10 @@ final class OpenInput {
     long firstSent;
     /** While this is set, a blank is sent in the input's place. */
     TandemException refusal;
+    /** It wants a reply, but its latest copy went in a batch that waits for none that is deferred. */
+    boolean willAskAgain;
+    /** When its reply was first found to be deferred, or NaN. */
+    double deferredAt = Double.NaN;
     /** It has a key, and a copy of it may have reached a box. */
     boolean wasSent;
     /** It has a key, and a copy of it went unanswered. */
@@ -78,6 +83,15 @@ final class OpenInput {
 
     void fail(TandemException error) {
         caller.settled(this, null, error);
+    }
+
+    /** Whether to repeat an input that has been applied, in order to ask for its deferred reply. */
+    boolean awaitsReply(Answer answer) {
+        if (!willAskAgain || !answer.has("deferred")) {
+            return false;
+        }
+        deferredAt = Double.isNaN(deferredAt) ? Clock.now() : deferredAt;
+        return Clock.now() - deferredAt < LONGEST_REPLY_SECONDS;
     }
 
     /** Gives an input that has reached its process its outcome. */

@@ -18,7 +18,10 @@ import tandem.TandemException.Kind;
  */
 final class Sender {
     private static final int MOST_WORKERS = 3; // And one for each ask.
-    private static final int MOST_ASKS = 256; // Each has a thread and a connection.
+    // Each has a thread and a connection while its reply is deferred. Further ones ask again and again instead.
+    private static final int MOST_ASKS = 256;
+    private static final double LEAST_REPLY_PAUSE = 0.01;
+    private static final double MOST_REPLY_PAUSE = 0.5;
     private static final double WORKER_IDLE_SECONDS = 1;
     private static final int BATCH_LINES = 2000;
     private static final int FEWEST_LINES = 32;
@@ -93,7 +96,7 @@ final class Sender {
     private void summonWorker() {
         if (busyWorkers < workers) {
             hasWork.signal();
-        } else if (workers < MOST_WORKERS + Math.min(asks, MOST_ASKS)) {
+        } else if (workers < MOST_WORKERS + asks) {
             Thread thread = new Thread(this::work, "tandem-sender");
             thread.setDaemon(true);
             thread.start();
@@ -107,7 +110,7 @@ final class Sender {
             lock.lock();
             try {
                 --busyWorkers;
-                asks -= batch.lines.wantsReply() ? 1 : 0;
+                asks -= batch.lines.waitsForReply() ? 1 : 0;
                 settle(batch);
                 hasSettled.signalAll();
             } finally {
@@ -126,12 +129,12 @@ final class Sender {
             }
             // A batch is answered with its slowest line, so those that have stalled travel apart, and in turn.
             isRetrysTurn = !retrying.isEmpty() && (ready.isEmpty() || !isRetrysTurn);
-            Batch batch = new Batch(isRetrysTurn ? retrying : ready, mostLines, mostBytes);
+            Batch batch = new Batch(isRetrysTurn ? retrying : ready, new Lines(mostLines, mostBytes, asks < MOST_ASKS));
             if (!isRetrysTurn) { // These have only been waiting behind others, which is no stall while they get on.
                 batch.parts.forEach(part -> part.to().progressAt = Math.max(part.to().progressAt, progressAt));
             }
             ++busyWorkers;
-            asks += batch.lines.wantsReply() ? 1 : 0;
+            asks += batch.lines.waitsForReply() ? 1 : 0;
             if (!ready.isEmpty() || !retrying.isEmpty() || !resting.isEmpty()) {
                 summonWorker();
             }
@@ -192,6 +195,9 @@ final class Sender {
             }
             if (isHopeless || now - to.progressAt > boxes.timing().patience()) {
                 to.giveUp(batch.trouble);
+            } else if (to.failures == 0 && !Double.isNaN(to.deferredAt())) {
+                double pause = Math.min(LEAST_REPLY_PAUSE + (now - to.deferredAt()) / 4, MOST_REPLY_PAUSE);
+                resting.add(new Resting(now + pause, to));
             } else if (to.failures == 0) {
                 ready.add(to);
             } else {

@@ -11,11 +11,14 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import tandem.TandemException.Kind;
 
 /** The calls that send one input each: those that wait for its outcome, and those that return a future. */
 final class SingleSends {
+    private static final long KEEPER_NAP_NANOS = 50_000_000;
+
     private final Sender sender;
     private final ObjectMapper mapper;
     private final Window window;
@@ -24,6 +27,9 @@ final class SingleSends {
     private final AtomicLong begun = new AtomicLong();
     /** The places of the futures that are not yet complete. It is its own lock. */
     private final TreeSet<Long> incomplete = new TreeSet<>();
+    private final UnseenFailures unseen = new UnseenFailures();
+    /** Whether a thread is in {@link #keepProgramAlive}. The lock on {@link #incomplete} guards it. */
+    private boolean hasKeeper;
     private volatile Thread callbackThread;
 
     private record Call(Window window, boolean wantsReply, CompletableFuture<JsonNode> outcome)
@@ -67,15 +73,21 @@ final class SingleSends {
         long place = begun.incrementAndGet();
         synchronized (incomplete) {
             incomplete.add(place);
+            if (!hasKeeper) {
+                Thread keeper = new Thread(this::keepProgramAlive, "tandem-keeper");
+                keeper.setDaemon(false);
+                keeper.start();
+                hasKeeper = true;
+            }
         }
-        CompletableFuture<T> future = new CompletableFuture<>();
+        UnseenFailures.Watched<T> future = unseen.new Watched<>();
         CompletableFuture<JsonNode> outcome = new CompletableFuture<>();
         outcome.whenCompleteAsync((reply, error) -> {
             callbackThread = Thread.currentThread();
             if (error == null) {
                 future.complete(convert.apply(valueOf(reply)));
             } else {
-                future.completeExceptionally(error);
+                future.fail((TandemException) error);
             }
             noteComplete(place);
         }, callbacks);
@@ -109,6 +121,23 @@ final class SingleSends {
 
     boolean isInCallback() {
         return Thread.currentThread() == callbackThread;
+    }
+
+    void throwUnseenFailure() {
+        unseen.throwAny();
+    }
+
+    /** The client's other threads are daemons, so a program that ended now would drop its open inputs. */
+    private void keepProgramAlive() {
+        while (true) {
+            LockSupport.parkNanos(KEEPER_NAP_NANOS);
+            synchronized (incomplete) {
+                hasKeeper = !incomplete.isEmpty();
+                if (!hasKeeper) {
+                    return;
+                }
+            }
+        }
     }
 
     private void noteComplete(long place) {

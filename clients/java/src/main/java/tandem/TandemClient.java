@@ -244,12 +244,16 @@ public final class TandemClient implements AutoCloseable {
         return query.ask(boxes, mapper);
     }
 
-    /** Waits as {@link #flush} does, unless a future's callback calls it, and then does as {@link #abort}. */
+    /**
+     * Waits as {@link #flush} does, unless a future's callback calls it, and then does as {@link #abort}. If it has
+     * waited, it throws the failure of any future that the program has neither asked nor attached anything to.
+     */
     @Override
     public void close() {
         try {
             if (!singles.isInCallback()) {
                 flush();
+                singles.throwUnseenFailure();
             }
         } finally {
             abort();

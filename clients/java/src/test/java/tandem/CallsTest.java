@@ -86,7 +86,7 @@ class CallsTest extends OnCluster {
         List<CompletableFuture<Optional<Value>>> replies = new ArrayList<>();
         CompletableFuture<Void> refused;
         try (TandemClient narrow = connect(builder -> builder.window(100))) {
-            refused = narrow.sendAsync(INVALID);
+            refused = narrow.sendAsync(INVALID).copy();
             for (int round = 0; round < 30; ++round) {
                 IntStream.range(0, 99).forEach(n -> narrow.sendAsync(add("tally/a", 1)));
                 replies.add(narrow.askAsync(add("tally/a", 1)));

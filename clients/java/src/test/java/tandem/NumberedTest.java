@@ -89,7 +89,7 @@ class NumberedTest {
         }
 
         void sendSome() throws IOException {
-            Lines batch = new Lines(1 + dice.nextInt(6), 1000);
+            Lines batch = new Lines(1 + dice.nextInt(6), 1000, true);
             to.addTo(batch);
             List<JsonNode> lines = Json.parseLines(batch.bytes());
             double lateness = dice.nextDouble() < 0.7 ? 0.25 : 1;

@@ -21,10 +21,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -33,6 +39,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(300)
 class OddAnswersTest {
     private static final String SAVED = "{\"status\":\"saved\"}\n";
+    private static final String REFUSED = "{\"status\":\"refused\",\"by_handler\":true,\"detail\":\"too late\"}\n";
 
     private record Reply(int status, String body, Map<String, String> headers) {
         static Reply ok(String body) {
@@ -53,16 +60,21 @@ class OddAnswersTest {
     private final List<String> versions = new CopyOnWriteArrayList<>();
     private final List<String> bearers = new CopyOnWriteArrayList<>();
     private Supplier<String> tokens = () -> "t";
+    private final ThreadLocal<Boolean> waitsForReplies = new ThreadLocal<>();
+    private final ExecutorService threads = Executors.newCachedThreadPool();
     private HttpServer server;
 
     @AfterEach
     void stopServer() {
         server.stop(0);
+        threads.shutdownNow();
     }
 
     private TandemClient.Builder servedBy(Function<String, Reply> serve) throws IOException {
-        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1000);
+        server.setExecutor(threads);
         server.createContext("/", exchange -> {
+            waitsForReplies.set(!String.valueOf(exchange.getRequestHeaders().get("Accept")).contains("immediate"));
             histories.add(String.valueOf(exchange.getRequestHeaders().getFirst(Boxes.HISTORY)));
             bearers.add(exchange.getRequestHeaders().getFirst("Authorization"));
             versions.add(String.valueOf(exchange.getRequestHeaders().getFirst("If-Match")));
@@ -99,6 +111,52 @@ class OddAnswersTest {
     void closesAfterAFutureCouldNotBegin() throws IOException {
         try (TandemClient client = servedBy(body -> Reply.ok(SAVED)).build()) {
             assertThrows(NullPointerException.class, () -> client.sendAsync(null));
+        }
+    }
+
+    @Test
+    void closeThrowsOnlyTheFailuresThatNobodyHasSeen() throws IOException {
+        TandemClient client = servedBy(body -> Reply.ok(REFUSED.repeat((int) body.lines().count()))).build();
+        var joinedLater = client.sendAsync(add("a/joined", 1));
+        client.sendAsync(add("a/handled", 1)).exceptionally(error -> null);
+        client.sendAsync(add("a/dropped", 1));
+        client.flush();
+        assertThrows(CompletionException.class, joinedLater::join);
+        assertFails(TandemException.Kind.REFUSED, "1 in all, such as: too late", client::close);
+        client.close();
+    }
+
+    @Test
+    void anOpenInputKeepsTheProgramAlive() throws IOException {
+        Semaphore mayAnswer = new Semaphore(0);
+        try (TandemClient client = servedBy(body -> {
+            mayAnswer.acquireUninterruptibly();
+            return Reply.ok(SAVED);
+        }).silence(Duration.ofMinutes(5)).heartbeat(Duration.ofMinutes(5)).build()) {
+            client.sendAsync(add("a/b", 1));
+            boolean isKept = Thread.getAllStackTraces().keySet().stream()
+                    .anyMatch(thread -> thread.getName().startsWith("tandem") && !thread.isDaemon());
+            mayAnswer.release(Integer.MAX_VALUE);
+            assertTrue(isKept);
+        }
+    }
+
+    @Test
+    void sendsWhileMoreAsksAreDeferredThanItHasThreadsFor() throws IOException {
+        CompletableFuture<Void> replies = new CompletableFuture<>();
+        TandemClient.Builder builder = servedBy(body -> {
+            if (waitsForReplies.get()) {
+                replies.join();
+            }
+            String reply = replies.isDone() ? "\"reply\":7" : "\"deferred\":true";
+            return Reply.ok(("{\"status\":\"saved\"," + reply + "}\n").repeat((int) body.lines().count()));
+        });
+        try (TandemClient client = builder.silence(Duration.ofMinutes(5)).heartbeat(Duration.ofMinutes(5)).build()) {
+            var asks = IntStream.range(0, 300).mapToObj(key -> client.askAsync(add("a/" + key, 1))).toList();
+            client.send(add("a/idle", 1));
+            assertTrue(asks.stream().noneMatch(CompletableFuture::isDone));
+            replies.complete(null);
+            asks.forEach(ask -> assertEquals(7, ask.join().orElseThrow().as(int.class)));
         }
     }
 
