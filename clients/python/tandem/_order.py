@@ -7,7 +7,8 @@ import time
 from collections.abc import Sequence
 
 from ._errors import TandemError
-from ._numbering import NOBODY, Answer, Input, Numbering, doubt, error_of_refusal, is_unanswered, report_applied, take_lines
+from ._numbering import (NOBODY, Answer, Input, Numbering, doubt, error_of_refusal, is_unanswered, report_applied,
+                         take_lines)
 from ._producer import SURELY_REMEMBERED_SECONDS, Producer
 from ._text import to_json
 
