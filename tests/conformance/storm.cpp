@@ -35,7 +35,7 @@ json::value Storm::serve(const SentInput& input) {
 }
 
 json::value Storm::serve_key(const SentInput& input) {
-    const json::value kept = {{"status", "refused"}, {"kept", true}, {"detail", "invalid"}};
+    json::value kept = {{"status", "refused"}, {"kept", true}, {"detail", "invalid"}};
     if (const auto used = is_applied_by_key_.find(input.key); used != is_applied_by_key_.end())
         return used->second ? json::object{{"status", "duplicate"}} : kept;
     const std::int64_t amount = input.amount.value_or(0);

@@ -1,4 +1,6 @@
 // A key's repeat is known whichever client, build or token of its owner sends it, and nothing else passes for one.
+#include <tandem/tandem.hpp>
+
 #include "fixture.hpp"
 #include "module/schema/schema.hpp"
 #include "speaker.hpp"

@@ -3,6 +3,7 @@ package tandem;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.locks.Condition;
@@ -179,16 +180,7 @@ final class Sender {
         int first = 0;
         for (Batch.Part part : batch.parts) {
             Destination to = part.to();
-            if (batch.answers != null && to.settle(batch.answers.subList(first, first + part.lines()))) {
-                to.failures = 0;
-            } else {
-                ++to.failures;
-            }
-            // A token's rate holds an input back only until its turn comes, so that uses no patience.
-            if (to.failures == 0 || batch.answers != null && batch.answers.get(first).has("over_rate")) {
-                to.progressAt = now;
-                progressAt = now;
-            }
+            noteProgress(to, batch.answers == null ? null : batch.answers.subList(first, first + part.lines()), now);
             first += part.lines();
             if (to.isIdle()) {
                 continue;
@@ -203,6 +195,16 @@ final class Sender {
             } else {
                 resting.add(new Resting(dueAt.computeIfAbsent(to.failures, each -> now + Boxes.pauseAfter(each)), to));
             }
+        }
+    }
+
+    /** The answers are null if no box took the batch. */
+    private void noteProgress(Destination to, List<Answer> answers, double now) {
+        to.failures = answers != null && to.settle(answers) ? 0 : to.failures + 1;
+        // A token's rate holds an input back only until its turn comes, so that uses no patience.
+        if (to.failures == 0 || answers != null && answers.get(0).has("over_rate")) {
+            to.progressAt = now;
+            progressAt = now;
         }
     }
 
