@@ -14,7 +14,7 @@
 - **Not ruled out.** There may be more, since only the first records that differed were read. The alert came only with a busy ring of messages and timers. That ring may add a difference, or only bring on the checkpoint that compares the copies.
 - **Not chosen.** `format_2::leave` could level all four. But it also ran at each `Begin` that 0.5.0 to 0.6.0 logged, so a copy that replayed one would differ from a copy with a later snapshot, in a cluster that agrees today.
   Having every other copy load the primary's snapshot at the upgrade would send every cluster's whole state over its links twice.
-- **Fix.** From the entry that raises its protocol to 11, each copy adds a hash of all that it would save to its digests: first its tables, and then up to 256 records or 256 KiB in each entry. One that differs is fetched again like any other, with an alert. So this also covers differences that nobody has found.
+- **Fix.** From the entry that raises its protocol to 12, each copy adds a hash of all that it would save to its digests: first its tables, and then up to 64 records or 256 KiB [in each Tick](upgrade-pauses-a-cold-shard.md). One that differs is fetched again like any other, with an alert. So this also covers differences that nobody has found.
   Between `tandem migrate` and `tandem upgrade` the copies still differ, since protocol 10 must replay as 0.6.1 does.
 - **It had been tried, and taken out for a wrong reason** (`2ce8a7c7`). The test failed in 7 of 24 runs, and no log showed a repair, so we took the hash for useless. But alerts go to the status and not to the log. And the test also compared the superseded snapshot that a repaired copy still has on its disk, and stopped the cluster before all repairs had ended.
   It now waits for the alerts, and compares the snapshots that the boxes would begin from.

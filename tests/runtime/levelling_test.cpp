@@ -34,6 +34,19 @@ protected:
     void TearDown() override {}
 };
 
+// A burst of inputs makes many entries, and each would wait for the disk.
+TEST_F(UnlikeAfterTheUpgrade, LevellingGoesNoFasterForABurstOfEntries) {
+    for (int event = 0; event < 20; ++event) rig.run(last, {});
+    rig.run(last, {{keep_unsteady}});
+    rig.run(a, {});
+    upgrade();
+    for (int input = 0; input < 100; ++input) rig.run(a, {});
+    rig.pass(200ms);
+    EXPECT_THAT(rig.divergences, IsEmpty()) << "it has reached the last process already";
+    rig.pass(10s);
+    EXPECT_THAT(rig.divergences, testing::Not(IsEmpty()));
+}
+
 TEST_F(UnlikeAfterTheUpgrade, LevellingFindsADifferenceInTheLastProcessOfAnIdleShard) {
     for (int event = 0; event < 20; ++event) rig.run(last, {});  // It is then seldom audited.
     rig.run(last, {{keep_unsteady}});

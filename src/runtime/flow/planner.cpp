@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 // Timers go before inputs again once they are two seconds late, or inputs that set timers could outrun them for good.
 constexpr Duration patience_of_timers = 400ms;
 constexpr Duration patience_of_broadcasts = 4s;
+constexpr Duration between_slices_of_levelling = 25ms;
 constexpr std::size_t most_members = 1024;
 constexpr std::size_t most_candidates = 2048;  // More take turns at being looked at.
 constexpr std::size_t most_waiting = 16'384;   // For a broadcast.
@@ -64,6 +65,7 @@ WallTime Planner::next_other_work(ShardState& shard) const {
     if (shard.broadcasts) next = std::min(next, next_broadcast_step(shard));
     if (shard.roll_call) next = std::min(next, is_spreading_a_table(shard) ? shard.now : next_roll_call(shard));
     if (shard.expects_deploy()) next = std::min(next, next_count_of_leases(shard));
+    if (shard.levelling) next = std::min(next, std::max(ticked_at_ + between_slices_of_levelling, shard.now));
     if (shard.respite.lasts()) next = std::min(next, shard.respite.next_tick(shard.now));
     if (shard.awaiting_tick.empty()) return next;
     if (shard.protocol < since::mailboxes) return std::min(next, protocol_10::next_backlog(shard));

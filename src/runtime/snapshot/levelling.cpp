@@ -11,23 +11,25 @@ void begin_levelling(ShardState& shard) {
     shard.levelling = Levelling{.end_of_keys = shard.keys.end_number()};
 }
 
-// Each slice's digest is logged in a further entry, so this also ends in a shard that has no other work.
+// A Tick is logged only once the one before has run, so the slices cannot pile up ahead of inputs.
 void go_on_levelling(ShardState& shard) {
     constexpr std::size_t most_bytes = 256 * limits::kib;
-    constexpr std::size_t most_records = 256;  // Each may have to be read from the disk.
+    constexpr std::size_t most_records = 64;  // Each may have to be read from the disk.
     auto& [place, key, end_of_keys] = shard.levelling.value();
     key = std::max<std::uint64_t>(key, shard.keys.first_number());
     Buffer saved;
-    for (std::size_t records = 0; records < most_records && saved.size() < most_bytes; ++records) {
+    bool has_ended = false;
+    for (std::size_t records = 0; records < most_records && saved.size() < most_bytes && !has_ended; ++records) {
         if (place < shard.processes.size()) {
+            shard.processes.prefetch(place + most_records);  // For the next slice.
             save_record(shard.processes, place++, shard.ran, saved);
         } else if (key < std::min<std::uint64_t>(end_of_keys, shard.keys.end_number())) {
             save_record(shard.keys.pages(), key++, saved);
         } else {
-            shard.levelling.reset();
-            break;
+            has_ended = true;
         }
     }
+    if (has_ended) shard.levelling.reset();
     shard.digests.record_for_shard(hash64(saved.view()), shard.position.index);
 }
 

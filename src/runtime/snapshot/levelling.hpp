@@ -1,5 +1,5 @@
 // A migration from 0.4.0 can leave a shard's copies unlike in what no event's digest covers. So after the upgrade to
-// `since::levelled_copies` every copy adds all that a snapshot would hold to its digests, a slice in each entry. One
+// `since::levelled_copies` every copy adds all that a snapshot would hold to its digests, a slice in each Tick. One
 // that differs is then fetched again, as after any other difference.
 #pragma once
 
@@ -17,7 +17,7 @@ struct Levelling {
     friend bool operator==(const Levelling&, const Levelling&) = default;
 };
 
-// Both are for the end of an entry.
+// Both are for the end of an entry, and the second for one that has a Tick.
 void begin_levelling(ShardState& shard);
 void go_on_levelling(ShardState& shard);
 
