@@ -235,6 +235,25 @@ TEST_F(Snapshots, OneIsDueOnceKillsHaveFreedMuchOfTheLast) {
     EXPECT_THAT(take_reports<from_node::SnapshotDue>(), IsEmpty());
 }
 
+TEST_F(Snapshots, OneIsDueOnceAKillHasDroppedMuchMail) {
+    log(event::Divergence{name_on(0, 1), "so that it parks"});
+    for (int nth = 0; nth < 100; ++nth) run(1, {{add, 1, std::string(state_bytes, 'x')}});
+    save();
+    ASSERT_THAT(take_reports<from_node::SnapshotDue>(), IsEmpty());
+    ask(request::Kill{name_on(0, 1), producer_id("once")});
+    EXPECT_THAT(take_reports<from_node::SnapshotDue>(), SizeIs(1));
+}
+
+TEST_F(Snapshots, OneIsDueOnceFullDisksHaveLostALargeBacklog) {
+    ask(request::PutConsumer{{"c"}});
+    run(1, {{emit, 100, std::string(state_bytes, 'x')}});
+    save();
+    log(event::FullDisks{true});
+    ASSERT_THAT(take_reports<from_node::SnapshotDue>(), IsEmpty());
+    ask(request::DeleteConsumer{"c"});
+    EXPECT_THAT(take_reports<from_node::SnapshotDue>(), SizeIs(1));
+}
+
 TEST_F(Snapshots, OneIsDueAfterASecondOfHandlersHoweverShortTheLog) {
     run(1, {{toil, 600'000}});
     save();

@@ -179,6 +179,7 @@ void forget_instance(Turn& turn, Process& process) {
     turn.shard.has_expiring |= process.output != nullptr || process.has_log();
     process.events = 0;
     process.rate = {};
+    if (turn.shard.has_full_disks) turn.shard.killed_bytes += process.audited_size;
     process.audited_size = 0;
     process.audit_shift = 0;
     if (process.ties) {

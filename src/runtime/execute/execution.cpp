@@ -169,6 +169,13 @@ void close_entry(Turn& turn) {
     shard.cuts->end_entry(sends);
 }
 
+std::uint64_t bytes_of_backlogs(const ShardState& shard) {
+    if (!shard.consumers) return 0;
+    std::uint64_t bytes = 0;
+    for (const auto& [name, consumer] : shard.consumers->by_name) bytes += consumer.backlog.bytes();
+    return bytes;
+}
+
 }  // namespace
 
 std::string describe(const Turn& turn, const Mismatch& mismatch) {
@@ -218,6 +225,7 @@ void execute(Turn& turn, Entry entry) {
     if (shard.hold) begin_held_entry(turn, entry);
     if (shard.has_cuts) Cuts::begin_entry(turn, entry);
     if (shard.now >= shard.next_sweep || (is_sweeping(shard) && !shard.hold)) sweep(turn, silence);
+    const std::uint64_t backlogs_before = shard.has_full_disks ? bytes_of_backlogs(shard) : 0;
     turn.allowance_per_byte = 1 + limits::send_bytes_per_entry / (entry.events.size() + 1);
     for (wire::Reader events(entry.events); !events.done();) {
         if (!run_letters_and_requests(turn, events))
@@ -227,9 +235,12 @@ void execute(Turn& turn, Entry entry) {
     turn.workspace.transcriber.catch_up(turn, std::numeric_limits<std::uint32_t>::max());
     if (turn.tries_loading) try_loading_all(turn);
     close_entry(turn);
+    // Full disks take no input, so nothing else would bring the snapshot that frees their room.
+    if (backlogs_before != 0) [[unlikely]]
+        shard.killed_bytes += backlogs_before - std::min(backlogs_before, bytes_of_backlogs(shard));
     if (is_unlevelled && shard.protocol >= since::levelled_copies) [[unlikely]]
         begin_levelling(shard);
-    if (shard.levelling) [[unlikely]]
+    if (shard.levelling && turn.ticked) [[unlikely]]
         go_on_levelling(shard);
     shard.residency.tend(turn.workspace.records);
     turn.workspace.spill.write_unwritten();

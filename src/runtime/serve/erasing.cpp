@@ -300,6 +300,7 @@ void kill_process(Turn& turn, Process& process) {
             if (mail.cause == Cause::input && inputs-- <= dropped) note_dropped(turn, process, mail);
         });
     }
+    turn.shard.killed_bytes += process.ties->mail_bytes;
     drop_mail(*process.ties);
     drop_messages_to_itself(turn, process);
     unpark(turn, process);

@@ -95,7 +95,7 @@ struct ShardState {
     bool is_settling = false;  // After a restore: see cut/hold.hpp.
     bool was_restored = false;
     Names waited_at;  // Inputs or timers may wait for the mail of these. It only has a primary name them sooner.
-    std::uint64_t killed_bytes = 0;  // Of states, since this copy last saved a base. Never affects execution.
+    std::uint64_t killed_bytes = 0;  // Dropped since this copy last saved a base. Never affects execution.
 
     // From here to `seen_in_restore` is the tail of a snapshot's tables (snapshot/tables_tail.hpp).
     bool in_outage = false;  // Its primary can commit nothing, so no client can use what it keeps.
