@@ -24,6 +24,8 @@
 | End the hand-over by a timer | Timers overtake mail |
 | **Send the process one more message, behind the handler's own** | Chosen. It is an `AwaitEnded` of the handler 0, so no type changes. Only the latest one ends the hand-over, so a lost one heals |
 
+A loop may also go on by a timer of no delay, and that hand-over ends when the timer's handler begins. A later timer only spares what is kept from being left over. If it counted as waiting, a timer of a month would turn a month of clear refusals into lines in the log.
+
 All the mail comes before the next round, however fast the loop is, so a bound of 1,000 messages would still have refused 700 of the 2,000. During a hand-over only the 8 MiB hold, which are about 100,000 small messages.
 Listing so many keys would use up an event's fuel, so keeping and finding moved from the engine to `flow_store.cpp`.
 

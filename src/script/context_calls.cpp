@@ -167,6 +167,7 @@ private:
         const std::int64_t us = to_us(next_us());
         detail::Scratch out;
         require(call(node(), us, next_message(type, out), &timer.id));
+        event_.note_timer(type, us);
         return event_.read(own().timer, encode_value(timer));
     }
 

@@ -19,17 +19,27 @@ bool Event::receive(TypeId type, std::string_view body, bool has_handler) {
     return true;
 }
 
-void Event::note_sent(TypeId type, std::string_view to) {
-    if (to != std::string_view(node_->self.data, node_->self.size)) return;
+bool Event::can_keep_messages() const {
     const ProcessPlan& plan = *class_->plan;
-    const auto has_no_handler = [&](TypeId each) {
-        return std::ranges::count(plan.handlers, each, &Method::takes) == 0;
-    };
-    if (std::ranges::none_of(plan.receives, has_no_handler)) return;
-    const auto begins_async_handler = [&](const Method& each) { return each.is_async && each.takes == type; };
+    return std::ranges::any_of(
+        plan.receives, [&](TypeId type) { return std::ranges::count(plan.handlers, type, &Method::takes) == 0; });
+}
+
+bool Event::begins_async_handler(TypeId type) const {
+    return std::ranges::any_of(class_->plan->handlers,
+                               [&](const Method& each) { return each.is_async && each.takes == type; });
+}
+
+void Event::note_sent(TypeId type, std::string_view to) {
+    if (to != std::string_view(node_->self.data, node_->self.size) || !can_keep_messages()) return;
     // A plain handler may stand between one round and the next.
-    hands_over_ |=
-        is_in_async_handler() || flows().is_handing_over() || std::ranges::any_of(plan.handlers, begins_async_handler);
+    if (is_in_async_handler() || flows().is_handing_over() || begins_async_handler(type))
+        successor_ = Successor::by_message;
+}
+
+void Event::note_timer(TypeId type, std::int64_t delay_us) {
+    if (is_in_async_handler() && begins_async_handler(type) && can_keep_messages())
+        successor_ = std::max(successor_, delay_us == 0 ? Successor::by_due_timer : Successor::by_later_timer);
 }
 
 // The process's messages to itself keep their order, so one more of them tells when the others have been handled.
@@ -56,8 +66,11 @@ bool Event::ends_hand_over(std::uint32_t fingerprint, std::string_view body) {
 }
 
 void Event::account_for_kept_messages(bool expected_messages) {
-    if (hands_over_ && !has_exited_) hand_over();
-    if (!has_exited_ && (!expected_messages || flows().expects_messages())) return;
+    if (!has_exited_) {
+        if (successor_ == Successor::by_message) hand_over();
+        if (successor_ == Successor::by_due_timer) flows().begin_hand_over(FlowStore::hand_over_by_timer);
+        if (successor_ == Successor::by_later_timer || !expected_messages || flows().expects_messages()) return;
+    }
     for (const auto& [name, count] : flows().leave_kept_over()) {
         log(name + (count == 1 ? "" : " (" + std::to_string(count) + " of them)") + " was refused after all: " +
             (has_exited_ ? "the process has exited" : "the handlers that waited when it came have ended") +

@@ -20,6 +20,8 @@ namespace tandem::script {
 class FlowStore {
 public:
     static constexpr std::int64_t key_of_hand_over = 0;
+    // In place of a number. The timer that is due ends it, by beginning its handler.
+    static constexpr std::int64_t hand_over_by_timer = 0;
     using Counts = std::map<std::string, std::size_t>;  // By the name of a message.
 
     explicit FlowStore(Store& flows) : entries_(flows.entries) {}

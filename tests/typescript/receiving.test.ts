@@ -25,6 +25,15 @@ await describe("a kept message", { concurrency: 3 }, () => {
         });
     }
 
+    test("stays for the round that a later timer begins", async () => {
+        const cluster = await startPoll(`const vote = await ctx.receive<Yes>(3000).catch(() => undefined);
+            note(vote);
+            await ctx.sleep(1000);
+            if (vote) ctx.state((_, plain) => { plain.after<Open>(1000, {}); });`);
+        for (const by of ["a", "b"]) await cluster.submit("poll/1", "Yes", { by });
+        assert.deepEqual(await closePoll(cluster), ["a", "b", "none"]);
+    });
+
     test("is not kept for a handler that has returned, and only outlasts a sleep", async () => {
         const cluster = await startPoll("note(await Promise.race([ctx.receive<Yes>(Infinity), ctx.sleep(9000)]));");
         await cluster.submit("poll/1", "Yes", { by: "a" });
@@ -58,6 +67,7 @@ await describe("a loop that hands over to itself", { concurrency: 3 }, () => {
     const ways = {
         directly: "ctx.send<Collect>(ctx.self(), {})",
         "from ctx.state": "ctx.state((_, plain) => { plain.send<Collect>(plain.self(), {}); })",
+        "by a timer of no delay": "ctx.state((_, plain) => { plain.after<Collect>(0, {}); })",
         "by way of a plain handler": "ctx.send<Next>(ctx.self(), {})",
     };
     for (const [way, next] of Object.entries(ways)) {
