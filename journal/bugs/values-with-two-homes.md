@@ -12,6 +12,8 @@
 | A deploy added a write to a cart that the process had taken, charged and dropped within one event | The journal guarded only the objects that were still shared at the wait | An object whose count of references rises during a `ctx.state` is guarded too, if another follows in that event. A survey after each call would be exact, but would write the whole state each time |
 | A handler that 0.6.0 began changed an object that it had stored, and the change was lost in silence | Its journal does not say what was stored | Any object that such a call could reach counts as stored, and the process parks if it still has the earlier copy, as for a handler of 0.6.1 |
 | No module could be deployed over one of 0.7.0, if the state had an enum and an undeclared number. No release had this bug | The notes' list of enumerators had gained a second part | A missing part counts as empty |
+| No state hook ran over a module of 0.7.0, if the class held any object. No release had this bug | The notes had gained a field for holes, so no hook's earlier state was the running one | The holes lie in the field for a constant's label, and the notes have their released type again |
+| A rollback to a module of 0.7.0 was refused with a false or a senseless reason | That module compared the further paths of a digest, and misread the new marks in exchanges | The further paths lie where it does not look, so that rollback passes. An exchange that it cannot read gives the journal a mark, which its refusal names |
 
 We first meant to refuse every deploy while a handler of 0.6.0 waits. But its own module loses the change as well, so the refusal would have saved nothing, and held up sound deploys.
 

@@ -96,17 +96,13 @@ public:
         for (const TypeId type : plan_.sendable) module_.sendable.push_back(message(type).fingerprint);
         for (const Class& each : program_.classes) add_process(each);
         for (const TablePlan& table : plan_.tables) add_table(table);
-        for (const ServicePlan& service : plan_.services) {
-            message(service.request);
-            note(remark::service_request, service.request, service.name);
-            note(remark::service_reply, service.reply, service.name);
-            if (service.is_harmless_to_repeat) note(remark::harmless_to_repeat, service.request, service.name);
-        }
+        for (const ServicePlan& service : plan_.services) add_service(service);
         for (std::uint32_t place = 0; place < plan_.message_hooks.size(); ++place) {
             const MessageHookPlan& hook = plan_.message_hooks[place];
             module_.message_hooks.push_back({first_ + hook.earlier, message(hook.later)});
             conversions_.push_back({Job::upgrade, place});
         }
+        name_listed_messages_in_services();
         note_initial_values();
         module_.types.push_back({Kind::structure, 0, std::string(description::remarks_name), std::move(remarks_)});
         return std::move(conversions_);
@@ -226,9 +222,8 @@ private:
     void note_shared_initial_values(State initial) {
         Store* const notes = program_.notes_of(initial);
         if (notes == nullptr) return;
-        const auto is_constant = [](const Extra& extra) { return !extra.constant.empty(); };
         for (const auto& [path, noted] : NoteStore(*notes).find(NoteStore::plain_fields)) {
-            if (!noted.ids.empty() || std::ranges::any_of(noted.extras, is_constant))
+            if (!noted.ids.empty() || std::ranges::any_of(noted.extras, &Extra::is_constant))
                 note(schema::starts_shared_remark, initial.type, path);
         }
     }
@@ -274,6 +269,39 @@ private:
              program_.has_flows(its_class.initial) ? slow_vetting : "");
         module_.processes.push_back(std::move(process));
         module_.rules.push_back(std::move(rules));
+    }
+
+    void add_service(const ServicePlan& service) {
+        message(service.request);
+        if (service.is_harmless_to_repeat) note(remark::harmless_to_repeat, service.request, service.name);
+        const auto is_about = [&](const description::Part& part, std::string_view what, TypeId type) {
+            return part.name == what && part.initial == service.name && part.type < first_ &&
+                   name_of_message(part.type) == name_of_message(first_ + type);
+        };
+        const auto is_it = [&](const description::Part& request, const description::Part& reply) {
+            return is_about(request, remark::service_request, service.request) &&
+                   is_about(reply, remark::service_reply, service.reply);
+        };
+        if (std::ranges::adjacent_find(remarks_, is_it) != remarks_.end()) return;  // C++ declares it too.
+        note(remark::service_request, service.request, service.name);
+        note(remark::service_reply, service.reply, service.name);
+    }
+
+    [[nodiscard]] const std::string& name_of_message(TypeId type) const {
+        const auto native = std::ranges::find(native_messages_, type, &description::Message::type);
+        return native == native_messages_.end() ? module_.types[type].name : native->name;
+    }
+
+    // A message of both languages has two types, and the node looks for the one that the module lists.
+    void name_listed_messages_in_services() {
+        for (description::Part& part : remarks_) {
+            if (part.name != remark::service_request && part.name != remark::service_reply &&
+                part.name != remark::harmless_to_repeat)
+                continue;
+            const auto listed =
+                std::ranges::find(module_.messages, name_of_message(part.type), &description::Message::name);
+            if (listed != module_.messages.end()) part.type = listed->type;
+        }
     }
 
     void add_table(const TablePlan& table) {

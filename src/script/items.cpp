@@ -27,6 +27,7 @@ void ItemWriter::item(Value value) {
     const auto payload = static_cast<std::uint32_t>(value);
     engine_.burn(2);
     if (value == undefined || value == null) return begin(value == null ? Tag::is_null : Tag::nothing);
+    has_holes_ |= value == hole;
     if (value == hole) return begin(Tag::gap);
     if (has_tag(value, engine_tag_bool)) return begin(payload != 0 ? Tag::yes : Tag::no);
     if (has_tag(value, engine_tag_int)) {

@@ -24,7 +24,10 @@ public:
 
     [[nodiscard]] std::string_view view() const { return out_.view(); }
 
+    [[nodiscard]] bool has_holes() const { return has_holes_; }
+
 private:
+    bool has_holes_ = false;
     const Engine& engine_;
     std::function<std::uint64_t(Value)> number_of_;
     detail::Scratch out_;

@@ -1,8 +1,33 @@
 #include "script/notes.hpp"
 
+#include <charconv>
+
 #include "script/values.hpp"
 
 namespace tandem::script {
+namespace {
+
+constexpr std::string_view label_of_holes = "(holes)";  // Each place follows, after a space.
+
+}  // namespace
+
+void Extra::set_holes(std::span<const std::uint32_t> holes) {
+    if (!holes.empty()) constant = label_of_holes;
+    for (const std::uint32_t hole : holes) constant.append(" ").append(std::to_string(hole));
+}
+
+std::vector<std::uint32_t> Extra::holes() const {
+    std::vector<std::uint32_t> holes;
+    if (!constant.starts_with(label_of_holes)) return holes;
+    const char* const end = constant.data() + constant.size();
+    for (const char* next = constant.data() + label_of_holes.size(); next != end;)
+        next = std::from_chars(next + 1, end, holes.emplace_back()).ptr;
+    return holes;
+}
+
+bool Extra::is_constant() const {
+    return !constant.empty() && !constant.starts_with(label_of_holes);
+}
 
 NotesByPath decode_notes(std::string_view encoded) {
     NotesByPath notes;

@@ -22,15 +22,20 @@ TANDEM_FIELDS(PlacedId, place, id)
 
 struct Extra {
     std::uint32_t place = 0;
-    std::uint8_t traits = 0;           // As in engine/interface.h.
-    std::string constant;              // Its label, if the object is one of the module's. See constants.hpp.
-    std::string undeclared;            // The fields that its type lacks. See untyped.hpp.
-    std::vector<ObjectId> ids;         // Within those.
-    bool has_numbers = false;          // Likewise. A number may be a member of an enum.
-    bool may_be_stale = false;         // A deploy may have converted or dropped those fields in a copy of a wider type.
-    std::vector<std::uint32_t> holes;  // Of an array.
+    std::uint8_t traits = 0;    // As in engine/interface.h.
+    std::string constant;       // Its label, if the object is one of the module's. See constants.hpp.
+    std::string undeclared;     // The fields that its type lacks. See untyped.hpp.
+    std::vector<ObjectId> ids;  // Within those.
+    bool has_numbers = false;   // Likewise. A number may be a member of an enum.
+    bool may_be_stale = false;  // A deploy may have converted or dropped those fields in a copy of a wider type.
+
+    // A hook takes only a state of exactly its type, so a further field would pass every hook by at the next release.
+    // An array's holes therefore lie in `constant`, as a label that names none.
+    void set_holes(std::span<const std::uint32_t> holes);
+    [[nodiscard]] std::vector<std::uint32_t> holes() const;
+    [[nodiscard]] bool is_constant() const;
 };
-TANDEM_FIELDS(Extra, place, traits, constant, undeclared, ids, has_numbers, may_be_stale, holes)
+TANDEM_FIELDS(Extra, place, traits, constant, undeclared, ids, has_numbers, may_be_stale)
 
 struct NotesAtPath {
     std::vector<std::vector<std::string>> orders;

@@ -201,12 +201,14 @@ Value Objects::meet(Notes::Cursor::Noted noted, TypeId type, Value fresh) {
     if (const Extra* const extra = noted.extra) {
         if (!extra->undeclared.empty()) add_untyped_fields(*extra, fresh);
         // A deploy may have turned the `undefined` of such a place into a `null`.
-        for (const std::uint32_t place : extra->holes) {
+        for (const std::uint32_t place : extra->holes()) {
             if (engine_.kind_of(fresh) == engine_array && engine_.item(fresh, place) == undefined)
                 engine_(tandem_engine_put, fresh, tagged(engine_tag_int, place), hole);
         }
         if (extra->traits != 0) engine_(tandem_engine_set_traits, fresh, extra->traits);
-        const Value constant = program_.constants.original_of(engine_, extra->constant, fresh, unsure_constants_);
+        const Value constant = extra->is_constant()
+                                   ? program_.constants.original_of(engine_, extra->constant, fresh, unsure_constants_)
+                                   : undefined;
         if (constant != undefined) return engine_.keep(constant);
     }
     if (noted.id == 0) return fresh;

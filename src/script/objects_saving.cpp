@@ -51,7 +51,8 @@ void Objects::count_untyped(const Untyped& untyped) {
 void Objects::note(const Written& written, Notes::Cursor& cursor) {
     const ObjectId id = counts_.find(written.object).id;
     if (!written.needs_extra()) return cursor.write_object(id);
-    Extra extra{.traits = static_cast<std::uint8_t>(written.traits), .holes = written.holes};
+    Extra extra{.traits = static_cast<std::uint8_t>(written.traits)};
+    extra.set_holes(written.holes);
     if (written.constant != nullptr) extra.constant = *written.constant;
     if (written.is_wider)
         describe(Untyped(program_, engine_, written.object, program_.shapes.field_names[written.type], false), extra);

@@ -26,6 +26,13 @@ bool goes_by_places(std::uint32_t kind) {
     return kind == engine_array || kind == engine_map || kind == engine_set;
 }
 
+// Whether `all_parts_of` has given the label to a prototype or an accessor.
+bool is_hidden_way(const Engine& engine, Value label) {
+    if (has_tag(label, engine_tag_name) || engine.kind_of(label) != engine_string) return false;
+    const std::string text = engine.text_of(label);
+    return text == "__proto__" || text.starts_with("get ") || text.starts_with("set ");
+}
+
 std::vector<Value> keys_in(const Contents& object) {
     std::vector<Value> keys;
     for (std::size_t place = 0; place < object.parts.size(); place += 2) keys.push_back(object.parts[place]);
@@ -404,16 +411,18 @@ std::vector<std::pair<std::uint32_t, Value>> Sharing::number_nodes(const Objects
     return numbered;
 }
 
-std::string Sharing::encode(const Exchange& exchange) const {
+std::string Sharing::encode(const Exchange& exchange) {
     if (exchange.found.empty() && exchange.made.empty() && exchange.edits.empty() && !exchange.result) return {};
     ItemWriter out(engine_, [&](Value object) { return nodes_by_object_.at(object)->number.value(); });
     out.number(exchange.found.size());
     for (const Node* const node : exchange.found) {
         out.number(node->holder == nullptr ? 0 : node->holder->number.value() + 1);
         out.item(node->label);
+        needs_0_7_1_ |= is_hidden_way(engine_, node->label);
     }
     out.number(exchange.made.size());
     for (const Node* const node : exchange.made) {
+        needs_0_7_1_ |= of_tables_.contains(node->object) || node->details != undefined;
         if (of_tables_.contains(node->object)) out.number(mark_of_a_table);
         if (node->details != undefined) {
             out.number(mark_of_a_match);
@@ -436,6 +445,7 @@ std::string Sharing::encode(const Exchange& exchange) const {
         out.edit(edit);
     }
     out.item(exchange.result.value_or(undefined));
+    needs_0_7_1_ |= out.has_holes();
     return std::string(out.view());
 }
 

@@ -44,6 +44,7 @@ public:
     Writes& writes() { return writes_; }
     [[nodiscard]] const std::vector<Value>& numbered() const { return numbered_; }
     [[nodiscard]] bool has_had_objects() const { return has_had_objects_; }
+    [[nodiscard]] bool needs_0_7_1() const { return needs_0_7_1_; }
 
 private:
     // An object that the handler can reach. Only the end of the event shows whether the journal needs it.
@@ -89,7 +90,7 @@ private:
     void share(std::vector<Value> values);
     void need_briefly_taken();
     std::vector<std::pair<std::uint32_t, Value>> number_nodes(const Objects& objects);
-    [[nodiscard]] std::string encode(const Exchange& exchange) const;
+    std::string encode(const Exchange& exchange);
     Value make_again(ItemReader& in, std::uint32_t kind, bool is_rehearsal);
     void follow_ways(ItemReader& in, Value use);
 
@@ -111,6 +112,7 @@ private:
     std::vector<Value> touched_;  // The objects that have changed since those were last compared.
     Value process_ = undefined;
     bool has_had_objects_ = false;
+    bool needs_0_7_1_ = false;  // An exchange has something that a module of 0.7.0 cannot read.
 };
 
 }  // namespace tandem::script

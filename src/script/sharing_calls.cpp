@@ -22,6 +22,7 @@ public:
             {"digestWrites", &run<SharingCall, &SharingCall::digest_writes>},
             {"saveProcess", &run<SharingCall, &SharingCall::save_process>},
             {"hasHadObjects", &run<SharingCall, &SharingCall::has_had_objects>},
+            {"hasNewExchanges", &run<SharingCall, &SharingCall::has_new_exchanges>},
             {"holdsAny", &run<SharingCall, &SharingCall::holds_any>},
             {"loadedEntries", &run<SharingCall, &SharingCall::loaded_entries>},
             {"letGo", &run<SharingCall, &SharingCall::let_go>},
@@ -152,6 +153,7 @@ private:
 
     Value has_had_objects() { return tagged(engine_tag_bool, sharing().has_had_objects() ? 1 : 0); }
 
+    Value has_new_exchanges() { return tagged(engine_tag_bool, sharing().needs_0_7_1() ? 1 : 0); }
     Value holds_any() { return tagged(engine_tag_bool, event_.objects().holds_any(next_handler()) ? 1 : 0); }
     Value loaded_entries() { return event_.objects().list_loaded_entries(); }
 

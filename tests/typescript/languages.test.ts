@@ -67,3 +67,32 @@ test("a type cannot move to TypeScript while it may be owed a reply, and can mov
     assert.deepEqual(await cluster.state("shop/1"), { open: [], late: [] });
     await cluster.close();
 });
+
+test("a service's request and reply may be messages of both languages, and both may declare it", async () => {
+    write(
+        "ledger.cpp",
+        `#include <tandem/tandem.hpp>
+        struct Payment { std::string idempotency_key; }; TANDEM_FIELDS(Payment, idempotency_key)
+        struct Receipt { std::string id; }; TANDEM_FIELDS(Receipt, id)
+        struct Ledger { std::string id; void on(tandem::Context&, const Receipt& receipt) { id = receipt.id; } };
+        TANDEM_FIELDS(Ledger, id)
+        TANDEM_MODULE(types) { types.process<Ledger, Receipt>("ledger"); types.service<Payment, Receipt>("bank"); }`,
+    );
+    const shop = `import { service, type Flow } from "tandem";
+        interface Buy {} interface Payment { idempotency_key: string } interface Receipt { id: string }
+        service<Payment, Receipt>("bank");
+        service<Payment, Receipt>("post");
+        export class Shop {
+            static async onBuy(ctx: Flow<Shop>, _: Buy): Promise<void> {
+                const first = await ctx.ask<Payment, Receipt>("bank/pay", { idempotency_key: "a" }, 60_000);
+                const second = await ctx.ask<Payment, Receipt>("post/pay", { idempotency_key: "b" }, 60_000);
+                ctx.send<Receipt>("ledger/1", { id: first.id + second.id });
+            }
+        }`;
+    const cluster = await TestCluster.start(await buildText(shop, "--with", "ledger.cpp"), { boxes: 3 });
+    for (const id of ["bank", "post"]) await cluster.serve(id, () => ({ id }));
+    await cluster.submit("shop/1", "Buy");
+    await cluster.runFor(5000);
+    assert.deepEqual(await cluster.state("ledger/1"), { id: "bankpost" });
+    await cluster.close();
+});

@@ -29,5 +29,16 @@ TEST(Layout, ReadsTheEnumeratorsThatAModuleOf070Listed) {
     EXPECT_THROW(adopt_notes_of_0_7_0(1), std::runtime_error);
 }
 
+// A hook's earlier state has the notes of the running module, so their type must stay as 0.7.0 released it.
+TEST(Layout, KeepsHolesInNotesOfTheReleasedType) {
+    const std::vector<std::uint32_t> holes{0, 7, 65'535};
+    Extra extra;
+    extra.set_holes(holes);
+    const std::tuple released(extra.place, extra.traits, extra.constant, extra.undeclared, extra.ids, false, false);
+    EXPECT_EQ(encode_value(extra), encode_value(released));
+    EXPECT_EQ(extra.holes(), holes);
+    EXPECT_FALSE(extra.is_constant());
+}
+
 }  // namespace
 }  // namespace tandem::script

@@ -38,7 +38,6 @@ export interface Extra {
     ids: Uint[];
     hasNumbers: boolean;
     mayBeStale: boolean;
-    holes: Uint32[];
 }
 
 export interface NotesAtPath {

@@ -1,6 +1,6 @@
 // Puts the exchanges of sharing.hpp into a handler's journal, and takes them out again in a replay.
 import { Filling, host, type StateUse } from "./host.js";
-import { findChangedField, packDigest, type Call, type Result } from "./journal.js";
+import { addOnce, findChangedField, needsNewExchanges, packDigest, type Call, type Result } from "./journal.js";
 import type { Replay } from "./replay.js";
 
 export class Sharing {
@@ -75,6 +75,7 @@ export class Sharing {
         this.#noteWrites();
         this.#noteFillings();
         journal.holdsObjects = host.holdsAny(id) || undefined;
+        if (host.hasNewExchanges()) addOnce(journal.enumerators, needsNewExchanges);
         if (host.hasHadObjects()) this.replay.noteType(handler.state);
     }
 
