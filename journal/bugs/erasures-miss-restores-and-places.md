@@ -11,8 +11,9 @@
 | A restored cluster could not tell the older nights | It knew only its source | The source's list leads to them |
 | An erasure over HTTP told no backup | Only `tandem erase` can reach them | The next backup tells every place that it reaches, and the answer names them |
 | A restore claimed that its ledger was whole beyond an erasure that it lacked | A successor wrote its own time into the first cluster's ledger | Only a cluster's own ledger gets a time |
+| A backup whose folder `erasures` was lost restored with only a remark | It looked like one of a release that had no ledger | The list of places shows that it had one, and the restore is refused |
 | Another token took an erased process's producer | The ledger had no owners | It has, in entries that earlier releases pass over |
-| `tandem erase Account/1` said "Erased" | Nothing looked at the type | A type that no module has had is refused |
+| `tandem erase Account/1` said "Erased" | Nothing looked at the type | The command fails if no module has had the type. Refusing it at the gateway broke `tandem upgrade`, which erases such names on purpose |
 | A following backup stored nothing after `tandem rotate` | It read `cluster.json` once | It reads it again after each failed cut |
 
 - **Not chosen.** An alert until every listed place is told would never end for a folder that was deleted, and would need a command to forget one. A longer list in the map would only move the edge.
@@ -20,3 +21,7 @@
 - **Still open.** Two machines' folders with one path count as one place.
 
 **Tests.** `ErasureAndBackups.*`, `BackupThatFollows.ReadsItsClusterFileAgainWhenACutFails`.
+
+## In a bucket that locks its versions
+
+A model reading the code found that `--keep` left every cut listed there. Deleting a folder's versions also deleted their delete markers, which are never locked, and so brought the objects back. Markers now go only after the versions, and any lasting 4xx counts as a lock (`RealBucket.ThatLocksItsVersions*`).

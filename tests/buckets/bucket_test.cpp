@@ -111,5 +111,26 @@ TEST_F(RealBucket, KeepsNoVersionOfWhatADeletedFolderHeld) {
     EXPECT_THAT(versions, testing::AllOf(testing::HasSubstr("kept"), testing::Not(testing::HasSubstr("erased"))));
 }
 
+TEST_F(RealBucket, ThatLocksItsVersionsListsNothingThatWasDeleted) {
+    ASSERT_EQ(server
+                  ->ask("PUT", "/plant?versioning=",
+                        "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+                  .status,
+              0);
+    ASSERT_EQ(server
+                  ->ask("PUT", "/plant?object-lock=",
+                        "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule>"
+                        "<DefaultRetention><Mode>COMPLIANCE</Mode><Days>1</Days></DefaultRetention>"
+                        "</Rule></ObjectLockConfiguration>")
+                  .status,
+              0);
+    const auto bucket = open_place("s3://plant/grid", "", 60s);
+    bucket->put("data/1/old", "bytes");
+    bucket->remove("data/1/old");
+    bucket->remove("data/1/");
+    EXPECT_THAT(server->ask("GET", "/plant?versions=").out, testing::HasSubstr("<Version>"));
+    EXPECT_THAT(bucket->list("data/1/", ""), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace tandem::cli

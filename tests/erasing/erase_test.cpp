@@ -178,6 +178,8 @@ TEST_F(EarlierBackup, WithNoLedgerStillKeepsRepeatsOfWhatItHadErasedFromEveryFil
     ASSERT_THAT(cluster.tandem({"erase", "customer/17"}), prints());
     ASSERT_THAT(cluster.tandem({"backup", "--to", backup}), prints());
     ASSERT_GT(std::filesystem::remove_all(backup + "/erasures"), 0);
+    EXPECT_THAT(restored.tandem({"restore", "--from", backup}), fails_with("has lost its ledger"));
+    ASSERT_GT(std::filesystem::remove_all(backup + "/places"), 0);
     ASSERT_THAT(restored.tandem({"restore", "--from", backup}), prints("has no ledger"));
     ASSERT_THAT(restored.tandem({"release"}), prints());
     wait_settled(restored);

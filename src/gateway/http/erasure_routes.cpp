@@ -47,14 +47,25 @@ void purge(Services& services, const Reply& reply, const change::Any& change, js
     });
 }
 
+// The erasure is made all the same: `tandem upgrade` erases such names, and the map may have forgotten an old module.
+bool has_type_of_no_module(const Services& services, std::string_view process) {
+    const auto may_have_it = [&](const std::string& module) {
+        const schema::Schema* const known = services.catalog.find(hash_of_module(module));
+        return known == nullptr || known->find_process(process.substr(0, process.find('/'))) != nullptr;
+    };
+    const std::vector<std::string>& modules = services.map().modules.known;
+    return !modules.empty() && std::ranges::none_of(modules, may_have_it);
+}
+
 void finish_erasure(Services& services, const Reply& reply, const std::string& process, const ErasedFromState& erased) {
-    const auto purge_through = [&services, reply, erased](const std::vector<Erasure>& ends) {
+    const auto purge_through = [&services, reply, process, erased](const std::vector<Erasure>& ends) {
         change::Any change = erased.purge;
         // The earlier positions stay, since the map tells by them whether a recovery has undone the erasure.
         std::ranges::copy(ends, std::back_inserter(purge_in(change).erasures));
         json::array untold;
         for (const BackupPlace& place : services.map().since_11().backup_places) untold.emplace_back(place.place);
         json::object fields{{"was_running", erased.was_running}};
+        if (!erased.was_running && has_type_of_no_module(services, process)) fields["unknown_type"] = true;
         if (!untold.empty()) fields["backups_not_told"] = std::move(untold);
         purge(services, reply, change, std::move(fields));
     };
@@ -62,18 +73,6 @@ void finish_erasure(Services& services, const Reply& reply, const std::string& p
     std::vector<ShardId> owners{erased.owner};
     if (const ShardId heir = services.calls().shard_of(process); heir != erased.owner) owners.push_back(heir);
     guard(services, reply, {wire::Fixed64{hash64(process)}}, owners, purge_through);
-}
-
-// A misspelt type must not pass for a process that had ended.
-void require_type_of_some_module(const Services& services, std::string_view process) {
-    const std::string_view type = process.substr(0, process.find('/'));
-    const auto may_have_it = [&](const std::string& module) {
-        const schema::Schema* const known = services.catalog.find(hash_of_module(module));
-        return known == nullptr || known->find_process(type) != nullptr;
-    };
-    const schema::Schema* const current = services.catalog.current();
-    if (current != nullptr && std::ranges::none_of(services.map().modules.known, may_have_it))
-        throw Refusal(schema::explain_unknown_process(*current, type), Status::not_found);
 }
 
 void require_guards(const Exchange& exchange) {
@@ -92,7 +91,6 @@ std::vector<LedgerEntry> entries_in(const Exchange& exchange) {
 
 void erase_process(Exchange& exchange) {
     const std::string process = exchange.process();
-    require_type_of_some_module(exchange.services, process);
     const auto on_erased = [&services = exchange.services, reply = exchange.reply,
                             process](const ErasedFromState& erased) {
         switch (erased.outcome) {

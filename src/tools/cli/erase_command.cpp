@@ -64,6 +64,11 @@ void erase(Session& session, const std::string& process) {
     const json::value begun = begin_erasure(session, process);
     const ToldBackups backups = tell_backups_of(session, process);
     const std::vector<std::string> away = await_boxes(session, count_at(begun, "erasure"));
+    if (field(begun, "unknown_type") == true) {
+        throw std::runtime_error(fmt::format(
+            "no module has had a process type \"{}\", so {} is probably misspelt. Nothing of that name is left",
+            process.substr(0, process.find('/')), process));
+    }
     const bool was_running = field(begun, "was_running") == true;
     if (session.wants_json()) {
         return say_json({{"status", "erased"},

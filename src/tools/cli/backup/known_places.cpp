@@ -78,7 +78,7 @@ void keep_other_places(const Place& place, const KnownBackups& known) {
     seen.insert(place.address());
     std::erase_if(places, [&](const BackupPlace& address) { return !seen.insert(address); });
     places.resize(std::min(places.size(), most_places_kept));
-    if (places != stored) place.keep_other_places(known.origin, places);
+    if (places != stored || !place.has_places_of(known.origin)) place.keep_other_places(known.origin, places);
 }
 
 std::string name_among(const std::vector<Visited>& all, const BackupPlace& address) {
@@ -119,13 +119,12 @@ bool store_clusters_ledger(Session& session, const Place& place, std::uint64_t o
     const std::optional<KnownBackups> known = ask_known_backups(session);
     if (!known) return false;
     Failures failures;
-    // Before the cluster forgets its oldest place for this one.
-    failures.note_from([&] { keep_other_places(place, *known); });
     // Listed first, the place either is told of an erasure or finds it in the ledger.
     if (known->places.empty() || known->places.back() != place.address())
         failures.note_from([&] { list_in_cluster(session, place); });
     // A successor knows nothing of what the backup's own cluster erased after the cut.
     place.update_ledger(origin, {origin == known->origin ? known->now : WallTime{}, fetch_erasures(session)});
+    keep_other_places(place, *known);
     failures.throw_first();
     return true;
 }

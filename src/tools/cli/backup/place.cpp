@@ -68,6 +68,10 @@ std::vector<BackupPlace> Place::other_places() const {
     return all;
 }
 
+bool Place::has_places_of(std::uint64_t origin) const {
+    return !store_->list(folder_of_places, fmt::format("{:016x}", origin)).empty();
+}
+
 void Place::keep_other_places(std::uint64_t origin, const std::vector<BackupPlace>& places) const {
     put_sealed(*store_, fmt::format("{}{:016x}", folder_of_places, origin), wire::encode(places));
 }

@@ -27,7 +27,9 @@ public:
     // The other places that its clusters knew when they last wrote here. A cluster lists only its latest, and a
     // restored one only its source, so these lead on to the rest. A damaged list counts as empty.
     [[nodiscard]] std::vector<BackupPlace> other_places() const;
+    // Call it only once the place has that cluster's ledger. A restore then misses the ledger if it is lost.
     void keep_other_places(std::uint64_t origin, const std::vector<BackupPlace>& places) const;
+    [[nodiscard]] bool has_places_of(std::uint64_t origin) const;
 
 private:
     void write_ledgers(std::uint64_t origin, const std::function<void(const StoredLedger&)>& write) const;

@@ -35,6 +35,13 @@ RestoredErasures::RestoredErasures(Session& session, const Place& place, const C
       place_(place),
       can_obey_(count_at(session.status(), "protocol") >= since::guarded_erasures),
       ledger_(place.read_ledger(cut.origin)) {
+    if (!ledger_ && place.has_places_of(cut.origin)) {
+        throw std::runtime_error(fmt::format(
+            "{} has lost its ledger of erasures, so a restore could bring erased processes back. Copy the folder "
+            "`erasures` from another place of that cluster, or run `tandem backup --erasures-only`. To restore without "
+            "a ledger, delete the folder `places`",
+            place.store().name()));
+    }
     if (!ledger_) return;
     ledger_->whole_until = std::max(ledger_->whole_until, cut.taken);
     // Shards are cut at different moments, so near the cut only they can tell. An erasure with no key is older than

@@ -9,7 +9,8 @@ namespace tandem::cli {
 
 class RestoredErasures {
 public:
-    // Before the cluster is given anything. It throws if the ledger is damaged, or if the cluster could not obey it.
+    // Before the cluster is given anything. It throws if the ledger is damaged or lost, or if the cluster could not
+    // obey it.
     RestoredErasures(Session& session, const Place& place, const Cut& cut);
 
     // Once every shard has its part, and before anything can be read. `path` is that of the restore.

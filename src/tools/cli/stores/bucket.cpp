@@ -127,7 +127,7 @@ public:
         const BucketAnswer answer = remove_versions_in(key);
         if (answer.is_unimplemented()) return;  // Such a store, as Garage is, gives ids but keeps no version.
         // An operator may withhold that right, or lock the objects, on purpose.
-        if (answer.status != 403) {
+        if (answer.status / 100 != 4 || answer.is_worth_repeating()) {
             require_ok(answer, "delete old versions from");
         } else {
             fmt::print(stderr,
@@ -146,10 +146,12 @@ private:
             const Xml listing = parse_xml(listed.body).get_child("ListVersionsResult", {});
             if (listing.empty() || std::exchange(earlier, listed.body) == listed.body)
                 throw std::runtime_error(shown_url() + " does not list versions as a bucket does");
+            // A marker hides its key's versions, so markers go only once no version is listed with them.
+            const bool has_versions = listing.count("Version") != 0;
             std::optional<BucketAnswer> failed;
             for (const auto& [tag, part] : listing) {
                 const std::string key = part.get("Key", "");
-                if (!key.starts_with(above)) continue;
+                if (!key.starts_with(above) || (has_versions && tag != "Version")) continue;
                 BucketAnswer deleted =
                     ask("DELETE", fmt::format("{}?versionId={}", path_of(key.substr(access_.prefix.size())),
                                               encoded(part.get("VersionId", "null"))));
@@ -157,7 +159,8 @@ private:
                 if (failed && failed->is_worth_repeating()) break;  // The store is away, and each would wait as long.
             }
             if (failed) return *failed;
-            if (listing.get("IsTruncated", "") != "true") return listed;
+            if (listing.get("IsTruncated", "") != "true" && (!has_versions || listing.count("DeleteMarker") == 0))
+                return listed;
         }
     }
 
