@@ -27,4 +27,12 @@ A box of 0.7.0 refuses both new parameters before it does anything, so the bridg
 
 **Open.** Since fingerprints leave clocks out, a waiting record gets the running module's clock if a deploy changed nothing but that.
 
+A topic in JSON still has enumerators as the running module's numbers, unless the bridge has `--enum-names`, which asks the stream for names. `KnownBugKafkaDeploys.*` shows that. Three defaults were thought through, and none was built:
+
+| Default | Why not |
+|---|---|
+| Names | Every present reader of such a topic expects numbers, though most enums are never renumbered |
+| The numbers of the module that the topic began with | A reader that is rebuilt with the new numbers after a deploy, as the manual has it, would then be wrong in silence |
+| A name wherever a number has had another meaning | The topic's past numberings would have to outlast the group's note, which Kafka forgets |
+
 **Tests.** `KafkaDeploys.*`. The first deploys three versions in a seeded order, with and without a backlog, and checks what each record means.

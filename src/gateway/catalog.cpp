@@ -197,9 +197,19 @@ const Schema* Catalog::numbering_for(ByteView message) const {
 }
 
 void Catalog::append_json(ByteView message, Buffer& out) const {
+    append_shown(message, /*names_enumerators=*/false, out);
+}
+
+void Catalog::append_json_with_names(ByteView message, Buffer& out) const {
+    append_shown(message, /*names_enumerators=*/true, out);
+}
+
+void Catalog::append_shown(ByteView message, bool names_enumerators, Buffer& out) const {
     const Schema* schema = schema_of(message);
     const Problem problem = schema == nullptr ? Problem("no deployed module describes this message")
-                                              : schema::message_to_json(*schema, message, out, numbering_for(message));
+                            : names_enumerators
+                                ? schema::message_with_names(*schema, message, out)
+                                : schema::message_to_json(*schema, message, out, numbering_for(message));
     if (problem) out.append(fmt::format(R"({{"type":null,"body":null,"detail":{}}})", json_string(*problem)));
 }
 

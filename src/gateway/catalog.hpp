@@ -63,6 +63,8 @@ public:
 
     // Appends {"type":...,"body":...}. The type is null if no module explains the message.
     void append_json(ByteView message, Buffer& out) const;
+    // The same, with each enumerator's name in place of its number.
+    void append_json_with_names(ByteView message, Buffer& out) const;
     // Appends {"encoded":...,"module":...}: the message's bytes in hexadecimal, and the module that `append_json` would
     // show it for. That is left out while this box lacks it.
     void append_encoded(ByteView message, Buffer& out) const;
@@ -80,6 +82,7 @@ private:
     void choose_running();
     template <class Convert>
     ByteView convert_input(std::string_view process, ByteView original, Convert convert);
+    void append_shown(ByteView message, bool names_enumerators, Buffer& out) const;
     // The module by whose numbers the message's enumerators are shown.
     [[nodiscard]] const schema::Schema* numbering_for(ByteView message) const;
 

@@ -5,6 +5,7 @@
 
 #include "kafka/mock_registry.hpp"
 #include "kafka/plant_rig.hpp"
+#include "support/known_bug.hpp"
 #include "tools/kafka/avro/decoder.hpp"
 #include "tools/kafka/avro/registry.hpp"
 
@@ -81,6 +82,33 @@ TEST_F(KafkaDeploys, LeaveEachRecordItsMeaningWhetherItWaitsOrNot) {
     std::set<std::int64_t> numbers;
     for (const KafkaRecord& record : kafka.read("bills")) numbers.insert(expect_the_meaning_of_a_bill(record));
     EXPECT_EQ(std::ssize(numbers), sent);
+}
+
+// The tariffs of a bill by day, and of one by night after a deploy that renumbers them, as JSON has them.
+std::vector<boost::json::value> tariffs_across_a_deploy(KafkaDeploys& rig, std::vector<std::string> flags) {
+    run(rig.cluster, {"consumer", "set", "books", "--prefix", "account/"});
+    flags.insert(flags.begin(), {"out", "--consumer", "books", "--topic", "bills"});
+    const auto out = start_bridge(rig.cluster, rig.kafka, flags);
+    rig.cluster.send("account/a", "Close", R"({"number":2})");
+    EXPECT_TRUE(eventually([&] { return rig.kafka.count("bills") == 1; }));
+    rig.deploy(BILLS_3);
+    rig.cluster.send("account/a", "Close", R"({"number":3})");
+    EXPECT_TRUE(eventually([&] { return rig.kafka.count("bills") == 2; }));
+    std::vector<boost::json::value> tariffs;
+    for (const KafkaRecord& record : rig.kafka.read("bills"))
+        tariffs.push_back(rest::parse_json(record.value).at("tariff"));
+    return tariffs;
+}
+
+TEST_F(KafkaDeploys, LeaveEnumeratorsTheirNamesInJson) {
+    EXPECT_THAT(tariffs_across_a_deploy(*this, {"--enum-names"}), testing::ElementsAre("day", "night"));
+}
+
+using KnownBugKafkaDeploys = KafkaDeploys;
+
+TEST_F(KnownBugKafkaDeploys, GiveNoNumberASecondMeaningInJson) {
+    const std::vector<boost::json::value> tariffs = tariffs_across_a_deploy(*this, {});
+    KNOWN_BUG(EXPECT_NE(tariffs.at(0), tariffs.at(1)));
 }
 
 TEST_F(KafkaDeploys, ThatAddATimeOfAnotherUnitStopTheBridgeThatReads) {

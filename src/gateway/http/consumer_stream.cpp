@@ -10,14 +10,22 @@
 namespace tandem::gateway {
 namespace {
 
+using AppendMessage = void (Catalog::*)(ByteView message, Buffer& out) const;
+
+AppendMessage form_asked_for(const Exchange& exchange) {
+    if (exchange.target.flag("encoded").value_or(false)) return &Catalog::append_encoded;
+    return exchange.target.flag("enum_names").value_or(false) ? &Catalog::append_json_with_names
+                                                              : &Catalog::append_json;
+}
+
 class ConsumerStream : public EventStream, protected BacklogSink {
 public:
     ConsumerStream(Takeover takeover, const Exchange& exchange, Duration keepalive, ConsumerPart part,
-                   std::optional<Bookmark> after, bool is_encoded = false)
+                   std::optional<Bookmark> after, AppendMessage append_message = &Catalog::append_json)
         : EventStream(std::move(takeover), exchange, keepalive),
           part_(std::move(part)),
           unsaid_(after),
-          is_encoded_(is_encoded) {}
+          append_message_(append_message) {}
 
     void on_all_sent() override {
         if (reader_) reader_->advance();
@@ -78,8 +86,7 @@ private:
         if (record.id_offset != 0) out.append(fmt::format(R"(,"plain_id":{})", record.id_offset + record.number));
         if (record.is_perhaps_repeated) out.append(R"(,"perhaps_repeated":true)");
         const std::size_t brace = out.size();
-        const Catalog& catalog = services().catalog;
-        is_encoded_ ? catalog.append_encoded(record.message, out) : catalog.append_json(record.message, out);
+        (services().catalog.*append_message_)(record.message, out);
         out.data()[brace] = ',';  // The message's members join the record's.
         out.append("\n\n");
         return true;
@@ -87,7 +94,7 @@ private:
 
     ConsumerPart part_;
     std::optional<Bookmark> unsaid_;
-    bool is_encoded_;
+    AppendMessage append_message_;
     std::shared_ptr<BacklogReader> reader_;
     bool lacks_module_ = false;
 };
@@ -130,9 +137,9 @@ void get_consumer_output(Exchange& exchange) {
     std::string id(exchange.header("Last-Event-ID").value_or(""));
     if (id.empty()) id = exchange.target.text("after").value_or("");
     const std::optional<Bookmark> after = bookmark_of(part.scope, id);
-    const bool is_encoded = exchange.target.flag("encoded").value_or(false);
+    const AppendMessage append_message = form_asked_for(exchange);
     require_room_for_reader(exchange.services);
-    EventStream::open<ConsumerStream>(exchange, std::move(part), after, is_encoded);
+    EventStream::open<ConsumerStream>(exchange, std::move(part), after, append_message);
 }
 
 void get_outputs(Exchange& exchange) {

@@ -45,8 +45,8 @@ constexpr auto routes = std::to_array<Route>({
     {verb::get, "/v1/consumers/*", get_consumer, read, consumer},
     versioned({verb::put, "/v1/consumers/*", create_consumer, send, consumer}),
     versioned({verb::delete_, "/v1/consumers/*", remove_consumer, admin, consumer}),
-    even_out_of_touch(
-        {verb::get, "/v1/consumers/*/output", get_consumer_output, read, consumer, "after keepalive part encoded"}),
+    even_out_of_touch({verb::get, "/v1/consumers/*/output", get_consumer_output, read, consumer,
+                       "after keepalive part enum_names encoded"}),
     {verb::post, "/v1/consumers/*/ack", post_acknowledgement, send, consumer, "part"},
     {verb::get, "/v1/processes", list_processes, read, processes, "prefix parked sort after limit"},
     {verb::get, "/v1/waiting", list_waiting, read, processes, "prefix older_ms after limit"},

@@ -45,8 +45,9 @@ Partitioner partitioner_in(const Settings& settings) {
 }
 
 rest::OutputReader read_from_acknowledgement(const OutOptions& options) {
-    const std::string target =
-        consumer_target(options, "output", options.part) + (options.registry.url.empty() ? "" : "encoded=true&");
+    std::string target = consumer_target(options, "output", options.part);
+    if (!options.registry.url.empty()) target += "encoded=true&";
+    if (options.names_enumerators) target += "enum_names=true&";
     return {starting_at(options.cluster, std::strtoul(options.part.c_str(), nullptr, 10)),
             {.target = target, .keeps_to_history = true}};
 }

@@ -34,6 +34,7 @@ struct OutOptions {
     std::string topic;
     bool uses_added_partitions = false;
     bool accepts_repeats = false;
+    bool names_enumerators = false;  // In JSON.
     avro::RegistryPlace registry;
     bool drops_lost_fields = false;
     std::string key_prefix;  // Keys go without it.

@@ -71,6 +71,8 @@ int run_bridge(int argc, char** argv) {
     to_kafka.add_option("--part", out.part, "Such as 0/4, if four bridges share the consumer");
     to_kafka.add_flag("--use-added-partitions", out.uses_added_partitions,
                       "Move keys to the partitions that the topic has gained, once its readers have caught up");
+    to_kafka.add_flag("--enum-names", out.names_enumerators,
+                      "In JSON, write enumerators by name, since a deploy may change their numbers");
     to_kafka.add_flag("--accept-repeats", out.accepts_repeats,
                       "Go on though Kafka has forgotten how far a bridge had written when it was killed");
     try {
