@@ -184,7 +184,8 @@ TEST_F(KafkaWrites, RefuseSettingsThatCouldLoseOrderOrFencing) {
 // A cluster can have such a record from before its upgrade.
 TEST_F(KafkaWrites, PassOnARecordThatIsTooDeepForJson) {
     const HttpService box([](const ServiceRequest& request) {
-        if (request.target.find("/output") == std::string::npos) return ServiceResponse{200, R"({"prefix":""})"};
+        if (request.target.find("/output") == std::string::npos)
+            return ServiceResponse{200, R"({"prefix":"","position":0})"};
         const std::string record = R"({"process":"shop/a","number":1,"type":null,"body":null,"detail":"too deep"})";
         return ServiceResponse{200, "id: 1\ndata: " + record + "\n\n", "Content-Type: text/event-stream\r\n"};
     });
@@ -241,7 +242,8 @@ TEST_F(KafkaWriters, WhoseStreamIsLeftBehindStandByIfTheyAreFencedAndOtherwiseEn
     std::atomic<bool> is_left_behind = false;
     std::array<std::atomic<int>, 2> openings{};  // By the bridge's token.
     const HttpService box([&](const ServiceRequest& request) {
-        if (request.target.find("/output") == std::string::npos) return ServiceResponse{200, R"({"prefix":""})"};
+        if (request.target.find("/output") == std::string::npos)
+            return ServiceResponse{200, R"({"prefix":"","position":0})"};
         ++openings.at(request.authorization.ends_with('1') ? 1 : 0);
         std::string events = "id: 1\n\n";
         if (is_left_behind) events += "event: refused\ndata: {\"status\":409,\"detail\":\"it fell behind\"}\n\n";
