@@ -6,6 +6,7 @@
 
 #include "asking/desks.hpp"
 #include "support/eventually.hpp"
+#include "support/known_bug.hpp"
 #include "support/outcomes.hpp"
 #include "support/test_cluster.hpp"
 
@@ -36,6 +37,19 @@ struct Desks : testing::Test {
 
     TestCluster cluster{{.module = DESKS1, .boxes = 4}};
 };
+
+using KnownBugRepeatedBatch = Desks;
+
+// A refused number leaves no trace, and its gap stops only the lines of its own producer.
+TEST_F(KnownBugRepeatedBatch, AppliesNoRefusedLineAfterAnotherProducersLaterOne) {
+    const rest::Request batch{"POST", "/v1/inputs",
+                              R"({"to":"desk/2","type":"Question","body":{},"producer":"guest","seq":1}
+                                 {"to":"desk/2","type":"Open","body":{},"producer":"clerk","seq":1})"};
+    ASSERT_TRUE(eventually([&] { return cluster.client().call(batch).body.find("unknown") == std::string::npos; }));
+    cluster.client().call(batch);  // As if that answer had been lost.
+    const boost::json::value desk = cluster.state("desk/2");
+    KNOWN_BUG(EXPECT_EQ(desk.at("questions"), 0));
+}
 
 TEST_F(Desks, EveryKindOfAskerGetsItsDeferredReplyThroughAKillAndAnExit) {
     constexpr int until_released = -1;
