@@ -33,6 +33,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [A deposed primary keeps its state](deposed-primaries.md)
 - [Waking spares without slowing readings](waking-spares.md)
 - [The live code keeps two protocols](old-rules.md)
+- [Opening protocol 12 after work that had assumed an open protocol 11](protocol-12.md)
 - [Opening old data without the old rules](migration.md)
 - [Repair takes what readings leave](pacing-repair.md)
 - [Work follows room](work-follows-room.md)
@@ -247,12 +248,10 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [What 0.6.1 gives back of the promises](promises-of-0.6.1.md)
 - [Checking the changes and the changed tests of 0.7.0](checking-the-changed-tests-of-0.7.0.md)
 - [The known issues that had no test](known-issues-of-0.7.0.md)
+- [The gate could pass wrongly](the-gate-tells-the-truth.md)
 
 ## Bugs that 0.5.1 fixes
 
-- [A replaced box that returns deletes the last copy of a shard](bugs/returning-box-drops-the-last-copy.md)
-- [The Kafka bridges beside another cluster, another history or another module](bugs/kafka-beside-other-histories.md)
-- [A primary gave up a sound copy on a backup's outdated word](bugs/stale-word-of-a-backup.md)
 - [A `recover` that failed kept the cluster from its etcd](bugs/failed-recover-fences.md)
 - [A backup could succeed and never be restored](bugs/backup-that-cannot-be-restored.md)
 - [A batch's line was applied ahead of the one before it, or after a `reused`](bugs/batch-out-of-order.md)
@@ -730,7 +729,6 @@ An entry says so if a part of its bug is still open.
 
 Most went with a mechanism that is listed above. These have an entry of their own:
 
-- [Shared objects differed from Node's, and deploys changed what had been done to them](bugs/shared-objects-under-test.md)
 - [A Record's keys came back in an order that nobody had written](bugs/record-order.md)
 - [A lost change went unnoticed if the stored copy had changed too](bugs/alias-after-another-change.md)
 - [`jobs.indexOf(job)` removed another client's job](bugs/copies-compared-by-identity.md)
@@ -742,7 +740,6 @@ Most went with a mechanism that is listed above. These have an entry of their ow
 - [`kafka out` moved keys to partitions that were added long after its flag](bugs/kafka-out-uses-later-partitions-unasked.md)
 - [Seven boxes that got SIGTERM together exited undrained](bugs/scale-down-skips-the-drain.md)
 - [Four things that changed unnoticed](bugs/surroundings-that-change.md)
-- [A timer that was called off fired after a restore](bugs/cancelled-timer-fires-after-a-restore.md)
 - [Four things that branches and guarded erasures forgot](bugs/what-restores-forgot.md)
 - [An erased process returns from an earlier backup](bugs/erased-process-in-an-earlier-copy.md)
 - [An input that throws amid slow ones stops its shard for over five seconds](bugs/throw-amid-slow-inputs.md)
@@ -755,8 +752,49 @@ Most went with a mechanism that is listed above. These have an entry of their ow
 - [Acknowledgements waited for copies that waited for dead boxes](bugs/copies-wait-for-the-dead.md)
 - [A primary that led again while loading logged an entry's records as empty](bugs/stale-transcripts-after-a-cut.md)
 - [A copy that acknowledgements waited for was outrun by the log](bugs/awaited-copy-is-outrun.md)
+
+## Bugs that 0.7.1 fixes
+
+- [Shared objects differed from Node's, and deploys changed what had been done to them](bugs/shared-objects-under-test.md)
+- [A timer that was called off fired after a restore](bugs/cancelled-timer-fires-after-a-restore.md)
 - [Copies differ after beginning from different snapshots of 0.4.0](bugs/copies-differ-after-snapshots-of-0-4.md)
 - [An input got an answer that was meant for a gateway's earlier run](bugs/answer-of-an-earlier-run.md)
+- [The Kafka bridges beside another cluster, another history or another module](bugs/kafka-beside-other-histories.md)
+- [A primary gave up a sound copy on a backup's outdated word](bugs/stale-word-of-a-backup.md)
+- [A key's repeat was not known through another build, token or client](bugs/a-key-depends-on-its-spelling.md)
+- [Conversions to and from Avro changed values, or stopped at sound ones](bugs/avro-conversions-change-values.md)
+- [The Avro bridges guessed which module a value belonged to](bugs/avro-values-and-their-types.md)
+- [One cut link kept a blackout from ending](bugs/blackout-with-one-cut-link.md)
+- [Pauses of all boxes kept a sound one down for good](bugs/common-pauses-keep-a-box-out.md)
+- [A deploy passed, and then parked a process on an input that it had retired](bugs/deploy-parks-on-a-queued-input.md)
+- [Killing what had filled the disks freed no room](bugs/dropped-mail-frees-no-room.md)
+- [Erased customers came back from backups, or stayed in a restored cluster's files](bugs/erasures-miss-restores-and-places.md)
+- [A busy process never got its timer, its message or its input](bugs/events-starve-each-other.md)
+- [A flipped bit made a disk pass for one of 0.4.0](bugs/flipped-bit-passes-for-an-old-format.md)
+- [The Java client changed values on their way](bugs/java-changes-values.md)
+- [Two defaults of the Kafka bridges repeated records](bugs/kafka-defaults-repeat-records.md)
+- [`kafka out` stalled on a backlog under a quota](bugs/kafka-out-stalls-under-a-quota.md)
+- [A Kafka test asked its cluster before any box listened](bugs/kafka-test-asks-before-any-box-listens.md)
+- [`kill --all` missed a process that only its mail kept alive](bugs/kill-all-spares-held-mail.md)
+- [The libraries gave up sound inputs as `unknown`](bugs/libraries-give-up-sound-inputs.md)
+- [The libraries hid a failure, an era or a value's type](bugs/libraries-hide-outcomes.md)
+- [A disk that was lost earlier counted as bad in a blackout](bugs/mended-disk-counts-as-lost.md)
+- [A box that missed a take-over never learned of it while etcd was away](bugs/missed-take-over-without-etcd.md)
+- [A pod deleted files, and removed or stopped boxes, on a guess](bugs/pods-act-on-guesses.md)
+- [Readers kept records that never happened, or were called foreign for nothing](bugs/positions-judged-by-clocks.md)
+- [Queries gave wrong rows or sums, and did not refuse](bugs/queries-answer-wrongly-in-silence.md)
+- [A TypeScript `receive` could lose its message](bugs/receive-loses-its-message.md)
+- [A process was told that a call had no effect, and a call named 0 paid twice](bugs/refusal-called-harmless.md)
+- [An input that was refused or given up was applied after later ones](bugs/refused-inputs-land-later.md)
+- [A query or a scan waited 30 s for a box that had lost power](bugs/requests-wait-for-a-dead-box.md)
+- [After a recovery, refusals that were to be kept never came](bugs/revival-forgets-refusals.md)
+- [A module did not build if a service's message belonged to both languages](bugs/service-of-two-languages.md)
+- [Sign-on trusted names that are not unique, or that a person can choose](bugs/sign-on-trusts-loose-names.md)
+- [Some refusals reached nobody](bugs/silent-refusals.md)
+- [Sound calls to a service timed out with no attempt](bugs/sound-calls-never-attempted.md)
+- [The upgrade from 0.7.0 would have moved a member of every shard](bugs/upgrade-moves-every-backup.md)
+- [The upgrade stopped a shard of cold processes for half a minute](bugs/upgrade-pauses-a-cold-shard.md)
+- [A TypeScript value changed across a wait, or a sound deploy was refused](bugs/values-with-two-homes.md)
 
 ## What no system can do
 
@@ -770,6 +808,7 @@ Most went with a mechanism that is listed above. These have an entry of their ow
 
 The README has [the whole list](../README.md#known-issues). These have an entry of their own:
 
+- [A replaced box that returns deletes the last copy of a shard](bugs/returning-box-drops-the-last-copy.md)
 - [Converting one large state can stop its shard for over 5 s](bugs/large-state-whose-struct-changes.md)
 - [Etcd can lose its quorum to a restart, or be founded from an old map](bugs/etcd-needs-absent-boxes.md)
 - [A crash beside two silent boxes of five ends etcd's quorum](bugs/crash-beside-two-silent-boxes.md)

@@ -2,11 +2,15 @@
 
 A model testing backups took a cut while many timers were due, restored it, and told the held cluster to cancel every invoice. `tandem release` then paid 836 of the 836 that had been shown as unpaid.
 
-**Cause.** A due timer for which the shard has no time moves into its process's mail, and went into the backup so. A held input joins the mail behind it, and settling holds back only the timers that have not yet moved.
+**Cause.** A due timer for which the shard had no time moved into its process's mail, and went into the backup so. A held input joins the mail behind it, and settling holds back only the timers that have not yet moved.
 
-**Fix.** Such mail now keeps its timer's id, and a restore makes it the process's earliest timer again. Putting held inputs ahead of it would not have been enough, since `ctx.cancel` does not reach into the mail. A timer whose handler has been tried, and failed or was put off, stays in the mail. Both changes wait behind protocol 11.
+**A first fix, which was replaced.** Such mail kept its timer's id, and a restore made it the process's earliest timer again. That cured only a restore, while `ctx.cancel` still missed such a timer in a running cluster.
 
-**Test.** `Restore.LetsAHeldInputCancelATimerThatWaitedInTheMailAtTheCut`.
+**Fix.** From protocol 12, [a due timer stays a timer](events-starve-each-other.md) until its handler runs, so there is nothing to put back.
+
+**Test.** `Restore.LetsAHeldInputCancelATimerThatWaitedForItsTurnAtTheCut`.
+
+**What is left.** A backup from before the upgrade has such timers as plain mail, with no id (`KnownBugSpentTimers.*`). Nothing in it tells them from messages that the process sent to itself.
 
 ## A second find
 
