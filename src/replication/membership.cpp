@@ -164,7 +164,11 @@ void Membership::start_fetching() {
     }
     // A snapshot takes time from its node, and it is the primary's that clients wait for.
     if (is_new_member() && !lane_.awaits_copies_of(replica.shard())) std::ranges::rotate(sources, sources.begin() + 1);
-    download_.emplace(lane_, replica.shard(), sources[place % sources.size()], replica.snapshot_needed_from());
+    // Any other source may still be loading, so a copy that clients wait for turns to the primary after each failure.
+    const BoxId leader = box_of(backup_->term());
+    const bool goes_back = sources_tried_ > 0 && last_source_ != leader && lane_.awaits_copies_of(replica.shard());
+    last_source_ = goes_back ? leader : sources[place % sources.size()];
+    download_.emplace(lane_, replica.shard(), last_source_, replica.snapshot_needed_from());
 }
 
 void Membership::replace_copy(const ShardSnapshot& snapshot) {
@@ -205,7 +209,7 @@ void Membership::sweep() {
     if (backup_) backup_->sweep();
     if (primary) primary->sweep();
     if (primary) announce_until_mapped();
-    if (duties_) duties_->sweep();
+    if (duties_) duties_->sweep(primary->holds_inputs());
     checkpoints().sweep();
     clean_copy_.sweep();
     tend_mend();

@@ -131,6 +131,7 @@ private:
     Instant wake_at_;                            // If the map names it then.
     std::vector<BoxId> executed_while_resting_;  // Empty unless this is a spare, or one that wakes unhurried.
     std::size_t sources_tried_ = 0;
+    BoxId last_source_ = 0;
     from_node::SnapshotWaits waiting_snapshot_;
     Instant ask_to_try_loading_at_;
 };

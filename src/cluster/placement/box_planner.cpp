@@ -33,7 +33,7 @@ public:
         const bool ready = condition.well && condition.report->incarnation == box(id).incarnation &&
                            can_run(condition.report->equipment.protocol, draft_.map().protocol);
         if (box(id).state == BoxState::down && ready &&
-            (condition.well_for >= probation(id) || is_needed(id) || condition.is_let_in)) {
+            (condition.well_for >= probation(id) || is_needed(id, *condition.report) || condition.is_let_in)) {
             set_state(id, resumes_drain(id) ? BoxState::draining : BoxState::up).fault = BoxFault::none;
         }
         if (box(id).state == BoxState::drained && ready && fewer_serve_than(copies_per_shard)) {
@@ -92,13 +92,18 @@ private:
         return std::cmp_less(std::ranges::count_if(draft_.map().boxes, &Box::serves), count);
     }
 
-    // Whether shards stand still for want of it, or would have to be copied. A copy is better than a slow box.
-    [[nodiscard]] bool is_needed(BoxId id) const {
+    // Whether shards stand still for want of it, or wait for a whole copy in its place. It lacks only what it missed,
+    // and the copy goes on beside it. But a copy is better than a box that is still slow, or that has had bad links,
+    // for which sound boxes could be blamed.
+    [[nodiscard]] bool is_needed(BoxId id, const agent_frame::Report& report) const {
+        const bool beats_a_copy = !report.fails_trial && box(id).fault != BoxFault::unreachable;
         const auto lacks_it = [&](const ShardPlan& plan) {
             if (plan.find(id) != nullptr) return true;
-            if (box(id).is_set_aside() || !plan.names(id)) return false;
-            const auto serves = [&](Member member) { return box(member.box).serves(); };
-            return std::cmp_less(std::ranges::count_if(plan.members(), serves), copies_per_shard);
+            if (!plan.names(id) || (box(id).is_set_aside() && !beats_a_copy)) return false;
+            const auto stands_in = [&](Member other) {
+                return box(other.box).serves() && (other.has_held || !beats_a_copy);
+            };
+            return std::cmp_less(std::ranges::count_if(plan.members(), stands_in), copies_per_shard);
         };
         const bool needed = fewer_serve_than(copies_per_shard) || std::ranges::any_of(draft_.base().shards, lacks_it);
         if (!needed || draft_.base().boxes[id].serves()) return false;

@@ -16,6 +16,12 @@ bool is_awaited(const LaneContext& lane, ShardId shard, const std::optional<peer
     return !snapshot_from || lane.awaits_copies_of(shard);
 }
 
+// A backup that loads or lags would have to catch up before it could take the snapshot.
+bool would_keep_clients_waiting(const LaneContext& lane, const Replica& source) {
+    return source.readiness() != peer::Readiness::ready && lane.routes[source.shard()] != lane.self &&
+           lane.awaits_copies_of(source.shard()) && !lane.map->is_being_born(source.shard());
+}
+
 wire::Fixed64 checksum_of(peer::Chunk chunk) {
     chunk.checksum = wire::Fixed64{hash64(std::exchange(chunk.bytes, {}))};
     return wire::Fixed64{hash64(wire::encode(chunk))};
@@ -153,7 +159,7 @@ void Uploads::on(BoxId from, const peer::Fetch& fetch, Replica& replica, ByteVie
     } else if (!upload.is_ready() && fetch.snapshot_from) {
         // Silence sends the joiner to another source.
         if (!replica.has_state() || !replica.executes() || !is_of_this_history ||
-            log.committed() < fetch.snapshot_from->index)
+            log.committed() < fetch.snapshot_from->index || would_keep_clients_waiting(lane_, replica))
             return static_cast<void>(uploads_.erase(key));
         upload.wants_snapshot = true;
         request_snapshot_if_due(upload);

@@ -41,7 +41,36 @@ bool Duties::raise_overdue() {
     return std::exchange(told_overdue_, overdue) != overdue;
 }
 
-void Duties::sweep() {
+// If this box's node is short of time too, the load is the cause, and a further copy would only add to it.
+bool Duties::could_do_better(const Follower& spare) const {
+    if (spare.lacks_room || !lane_.relief.has_room_on(replica_.node())) return false;
+    const Room* const room = lane_.rooms.of(spare.box);
+    return room == nullptr || (!room->share.is_slowed && (!room->is_full() || lane_.rooms.own().is_full()));
+}
+
+// Inputs wait while every backup is behind, so a spare must take their place, as it would if they had died. One that
+// the map has named wakes anyway, but at leisure, and would yield to the very inputs that wait for it.
+void Duties::replace_slow_backups(bool holds_inputs) {
+    const bool are_behind = replicator_.every_backup_is_behind();
+    // They catch up whenever inputs have waited for long enough, and at once fall behind again.
+    held_by_backups_.note(holds_inputs && (are_behind || held_by_backups_.lasts(lane_.now)), lane_.now);
+    if (!are_behind || held_by_backups_.length(lane_.now) < lane_.tuning.lag_that_slows || lane_.now < replace_at_)
+        return;
+    const Follower* spare = nullptr;
+    for (const Follower& follower : replicator_.followers()) {
+        if (!is_in_touch(follower) || !follower.unbroken) continue;
+        if (follower.readiness == peer::Readiness::unready) tell(follower, true);
+        if (follower.only_logs() && (is_named(follower) || (spare == nullptr && could_do_better(follower))))
+            spare = &follower;
+    }
+    replace_at_ = lane_.now + (spare == nullptr ? lane_.tuning.probe_after : lane_.tuning.settle);
+    if (spare == nullptr) return;
+    TANDEM_RARE("a spare is called in place of slow backups");
+    tell(*spare, true);
+}
+
+void Duties::sweep(bool holds_inputs) {
+    replace_slow_backups(holds_inputs);
     if (lane_.now < tell_at_) return;
     tell_at_ = lane_.now + lane_.tuning.probe_after;
     const bool is_newly_overdue = raise_overdue();

@@ -1,9 +1,10 @@
 // The primary's care of its shard's spares, for one term. The map says which members are to execute. The primary calls
-// up a spare sooner if it has no backup left or none with room (election/heirs.hpp), and lets one rest only when those
-// whom the map names have kept up for a while. It also orders the checkpoints from which spares get their snapshots
-// (checkpoints.hpp).
+// up a spare sooner if it has no backup left, none that keeps up, or none with room (election/heirs.hpp). It lets one
+// rest only when those whom the map names have kept up for a while. It also orders the checkpoints from which spares
+// get their snapshots (checkpoints.hpp).
 #pragma once
 
+#include "replication/election/spell.hpp"
 #include "replication/log/replicator.hpp"
 
 namespace tandem {
@@ -14,7 +15,7 @@ public:
     Duties(LaneContext& lane, const Replica& replica, const Replicator& replicator)
         : lane_(lane), replica_(replica), replicator_(replicator) {}
 
-    void sweep();
+    void sweep(bool holds_inputs);
     void on(BoxId from, const peer::AskForCheckpoint& ask);
 
 private:
@@ -29,6 +30,8 @@ private:
     [[nodiscard]] bool lacks_a_backup() const;
     [[nodiscard]] bool may_let_spares_rest() const;
     [[nodiscard]] std::vector<BoxId> choose_takers(std::size_t pair) const;
+    [[nodiscard]] bool could_do_better(const Follower& spare) const;
+    void replace_slow_backups(bool holds_inputs);
     bool raise_overdue();
     void tell(const Follower& follower, bool executes);
 
@@ -37,6 +40,8 @@ private:
     const Replicator& replicator_;
     Instant tell_at_;
     Instant had_a_backup_at_ = lane_.now;
+    Spell held_by_backups_;
+    Instant replace_at_;
     LogIndex told_overdue_{};
     bool awaits_repair_ = false;  // A backup has differed, and the copies have yet to agree again.
     Instant last_checkpoint_at_;

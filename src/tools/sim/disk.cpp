@@ -62,6 +62,7 @@ void SimStore::note_committed(ShardId shard, Position position) {
 }
 
 void SimStore::read(ShardId shard, std::uint64_t ticket) {
+    if (world_.now() < reads_held_until_) return thread_.post(reads_held_until_, [=, this] { read(shard, ticket); });
     ++reads_waiting_;
     operations_.emplace_back([this, shard, ticket] {
         --reads_waiting_;

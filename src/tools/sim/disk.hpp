@@ -86,6 +86,8 @@ public:
     // At the end of each turn: starts the next journal write and file operation, if none is in flight.
     void flush();
     void set_stuck(bool stuck);
+    // Later reads wait until then, as behind those of many other shards. Writes go on.
+    void hold_reads_until(Instant end) { reads_held_until_ = end; }
     void slow_down(Duration per_sync) { slowness_ = per_sync; }
     // When the last sync that began slowly ends, which may be after the disk is quick again.
     [[nodiscard]] Instant slow_until() const { return slow_until_; }
@@ -121,6 +123,7 @@ private:
     Instant write_began_;
     Duration slowness_{};
     Instant slow_until_;
+    Instant reads_held_until_;
     std::deque<Job> operations_;
     std::map<ShardId, Position> last_saves_;  // Of this run, and {0, 0} after a drop.
     std::size_t reads_waiting_ = 0;

@@ -81,7 +81,8 @@ NodeOptions NodeThread::charging(NodeOptions options) {
         if (task == work::Task::loading || task == work::Task::saving) charge(options_.node_costs.per_snapshot_piece);
     };
     options.simulated_time = [this](std::size_t bytes) {
-        const Duration cost = options_.node_costs.per_kilobyte * static_cast<std::int64_t>(bytes) / 1000;
+        const Duration cost =
+            options_.node_costs.per_kilobyte * machine_.node_slowness * static_cast<std::int64_t>(bytes) / 1000;
         charge(cost);
         const Duration in_handlers = time_taken() - std::exchange(taken_before_entry_, time_taken());
         return cost * 100 / (100 - machine_.stolen_percent) + in_handlers + std::exchange(unreported_slowness_, {});

@@ -20,6 +20,7 @@ struct Machine {
     bool lacks_room = false;
     std::optional<Protocol> protocol;  // What its next host claims as its newest, in place of `Options::program`.
     int stolen_percent = 0;            // Of each core.
+    int node_slowness = 1;             // Its nodes take so many times as long, which no figure of its lanes shows.
     Instant cores_free_at;
     Duration booked{};  // The time that its cores have been given work for, and how much of that is upkeep.
     Duration booked_upkeep{};
