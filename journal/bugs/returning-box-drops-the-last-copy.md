@@ -1,10 +1,9 @@
-# A replaced box that returns deletes the last copy of a shard
+# A replaced box that returned deleted the last copy of a shard
 
-Open. A model testing recoveries ran seven boxes with no spares. Two died and were replaced in their shards, and four more were then lost. The first two were started with their disks, and `tandem recover` left 26 of 100 processes.
-If the one survivor restarted with them, it left 73. Both came in every run.
-
-The cause is read in the code, and was not traced. A lane drops the files of each shard that its map no longer gives it (`Lane::place_shards`). That is right while the shard's members live, since three of them have all that this copy had. Here they had died meanwhile, and the map that the survivor passed on did not say so.
-With the survivor restarted too, nobody has a current map to pass on, and the files stay.
-
-No cure was built. A lane could keep such files until it has heard from the shard's primary. They would then have to count for erasures, for the journal's trimming and for a later return to the shard, and the find came too late to prove all three.
-`KnownBugLastCopy.*` shows it on real boxes. In the simulator the files outlasted the box's return, so they may go only when the recovery's map comes.
+- **Found by** a model testing recoveries.
+- **How it showed.** Of seven boxes with no spares, two died and were replaced in their shards, and four more were then lost. The first two were started with their disks, and `tandem recover` left 26 of 100 processes.
+- **Cause.** The map forgot a former member as soon as its shard was full again. A recovery then had no reason to ask that box, and its lane dropped the files of each shard that the map did not give it.
+- **Fix.** A box stays a former member for as long as it is down. It so keeps its files, a recovery waits for it while no other copy is left, and it is taken back with them. All that was already so in a cluster of five boxes with two spares, whose shards can never be filled again.
+- **A wrong guess.** The first account had the lane keep such files by itself until it heard from a primary. That would have saved nothing: a lane gets its first map only after the recovery, and no claim would have asked for the files.
+- **Cost.** In a larger cluster, a box that is down for good now has the effects that it had among five, until it is removed. A recovery of one of its shards waits for it unless it is named, and it counts towards the 4,096 erasures that may wait for absent boxes. A primary keeps no log for it once it is replaced (`lacks_a_former_member`).
+- **Tests.** `LastCopy.IsKeptByReplacedBoxesThatReturnWhileNoMemberLives` and `EitherWay.ARecoveryGoesOnFromTheCopyOfABoxThatWasReplaced`.

@@ -2,7 +2,6 @@
 #include <future>
 #include <thread>
 
-#include "support/known_bug.hpp"
 #include "support/outcomes.hpp"
 #include "support/test_cluster.hpp"
 
@@ -223,7 +222,7 @@ TEST(DrainedBox, IsAwaitedByTheStatusAndMakesNoMajority) {
 }
 
 // Their copies are out of date, but a recovery could have gone on from them.
-TEST(KnownBugLastCopy, IsKeptByReplacedBoxesThatReturnWhileNoMemberLives) {
+TEST(LastCopy, IsKeptByReplacedBoxesThatReturnWhileNoMemberLives) {
     TestCluster cluster({.module = TALLY_MODULE, .boxes = 7, .shards = 14});
     ASSERT_EQ(cluster.tandem({"spares", "0"}).status, 0);
     cluster.wait_healthy();
@@ -237,7 +236,7 @@ TEST(KnownBugLastCopy, IsKeptByReplacedBoxesThatReturnWhileNoMemberLives) {
     const auto has_left_them = [&](const std::string& name) { return std::ranges::max(cluster.boxes_of(name)) < 5; };
     ASSERT_TRUE(eventually([&] { return std::ranges::all_of(on_returning_boxes, has_left_them); }));
     cluster.wait_healthy();
-    std::this_thread::sleep_for(std::chrono::seconds(3));  // Until the map has no word of them in any shard.
+    std::this_thread::sleep_for(std::chrono::seconds(3));  // Until every shard is at rest without them.
     for (const BoxId id : {1, 2, 3, 4}) cluster.freeze(id);
     for (const BoxId id : {1, 2, 3, 4}) cluster.kill(id);
     for (const BoxId id : {5, 6}) cluster.start(id);
@@ -247,7 +246,7 @@ TEST(KnownBugLastCopy, IsKeptByReplacedBoxesThatReturnWhileNoMemberLives) {
     const std::string left = cluster.tandem({"export", "tally/"}).out;
     std::erase_if(on_returning_boxes,
                   [&](const std::string& name) { return left.find('"' + name + '"') != std::string::npos; });
-    KNOWN_BUG(EXPECT_THAT(on_returning_boxes, testing::IsEmpty()) << "are gone");
+    EXPECT_THAT(on_returning_boxes, testing::IsEmpty()) << "are gone";
 }
 
 }  // namespace

@@ -63,6 +63,10 @@ TEST_F(OneShard, ReplacesTheSpareOnlyAfterTheGraceAndTakesItBackBefore) {
     EXPECT_EQ(members().size(), 4);
     EXPECT_TRUE(plan().names(fourth));
     map = after_moves(after_settling(map), 12s);
+    EXPECT_FALSE(plan().lists(fourth));
+    EXPECT_TRUE(plan().names(fourth)) << "its copy may yet be the last";
+    map.boxes[fourth].state = BoxState::removed;
+    map = after_moves(map, 13s);
     EXPECT_FALSE(plan().names(fourth));
 }
 

@@ -315,9 +315,8 @@ void ShardPlanner::move(ShardId shard, std::vector<std::size_t>& copying) {
     const Members target = target_of(shard);
     if (target.size() < copies_per_shard) return;
     plan.home = home_of(shard);
-    const bool is_full = plan.members().size() >= draft_.map().members_per_shard();
-    std::erase_if(plan.former,
-                  [&](BoxId id) { return box(id).state != BoxState::down || (is_full && !is_its_zone_returning(id)); });
+    // One that is down stays though it has been replaced, since its copy may be the last by the time that it returns.
+    std::erase_if(plan.former, [&](BoxId id) { return box(id).state != BoxState::down; });
 
     Members members = plan.members();
     const BoxId source = *plan.primary();

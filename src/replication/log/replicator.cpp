@@ -6,6 +6,7 @@
 #include "base/planted.hpp"
 #include "base/protocol_11.hpp"
 #include "base/rare.hpp"
+#include "cluster/map/shard_edits.hpp"
 #include "protocol/compact/lz4.hpp"
 
 namespace tandem {
@@ -304,8 +305,8 @@ void Replicator::keep_what_members_lack(LogIndex held_by_all) {
     const Log& log = replica_.log();
     LogIndex after = replica_.kept_after();
     // What a dropped member lacks is not known, so all is kept from when it left until a term has it again.
-    if (const ShardPlan& plan = lane_.plan_of(replica_.shard()); plan.former.empty() && plan.epoch == epoch_of(term_))
-        after = std::max(after, held_by_all);
+    const ShardPlan& plan = lane_.plan_of(replica_.shard());
+    if (!lacks_a_former_member(*lane_.map, plan) && plan.epoch == epoch_of(term_)) after = std::max(after, held_by_all);
     // While acknowledgements wait for a member, dropping what it lacks would make it begin its copy again.
     if (std::ranges::none_of(followers_, &Follower::is_owed_a_burst))
         after = std::max(after, std::min(log.first_within(lane_.tuning.kept_bytes, after), saved_));
