@@ -396,6 +396,7 @@ void LaneThread::measure_room() {
     lane_.on_cores(core_watch_.latest(), {percent(times.ran - before.times.ran),
                                           percent(times.waited_for_a_core - before.times.waited_for_a_core)});
     gateway_.set_outlook(lane_.outlook());
+    lane_.note_if_box_takes_clients(control_.in_touch());
     control_.work().report(id_, lane_.room(), lane_.moves());
 }
 

@@ -195,6 +195,7 @@ struct LaneContext {
     std::map<BinNumber, LentBin> lent_bins;
     HeldSnapshots held_snapshots;
     SnapshotLine snapshot_line;
+    bool box_takes_clients = true;
     bool tells_of_full_disk = false;
     std::map<BoxId, Instant> full_disks;  // When each was last said to be, for this box's too. Sweeps forget the old.
     std::map<ShardId, Instant> copies_awaited_at;  // When a primary last said so.

@@ -66,6 +66,8 @@ public:
     void note_packet_time(Instant now) { lane_.last_packet_at = now; }
     // About every Cores::look_interval.
     void on_cores(const Cores& cores, LaneTime time) { lane_.rooms.on_cores(cores, time); }
+    // As often. A box that is out of touch with most others takes no clients, and nor do those that it can reach.
+    void note_if_box_takes_clients(bool does) { lane_.box_takes_clients = does; }
     void on_gateway_frames(ByteView frames);
     // Returns the start of a frame that has not arrived whole. With `owner`, a long transcript is kept where it is.
     ByteView on_node_frames(ByteView frames, std::shared_ptr<const Buffer> owner = nullptr);

@@ -119,6 +119,40 @@ TEST(Keeping, NoReplyExpiresWhileTheNetworkIsOut) {
     EXPECT_THAT(office.ask_all(Chore::count, "producer", 1), Each(-1)) << "the outage has not ended";
 }
 
+TEST(Keeping, NoReplyExpiresWhileFullDisksTurnInputsAwayAndReadsGoOn) {
+    Office office(2);
+    office.ask_all(Chore::count, "producer", 1);
+    office.ask_all(Chore::count, "producer", 2);
+    const auto fill_disks = [&](bool are_full) {
+        for (BoxId box = 0; box < office.cluster.box_count(); ++box)
+            office.cluster.machine(box).disk.is_full = are_full;
+    };
+    fill_disks(true);
+    for (int second = 0; second < 70; ++second) {
+        for (const ShardId shard : {0, 1})
+            office.client.call(shard, request::WhichModules{}, [](const answer::Any&) {});
+        office.cluster.run_for(1s);
+    }
+    fill_disks(false);
+    EXPECT_THAT(office.ask_all(Chore::count, "producer", 1), Each(1));
+}
+
+TEST(Keeping, NoReplyExpiresWhileAShardCommitsAmongTooFewBoxesToTakeClients) {
+    Office office(1);
+    Cluster& cluster = office.cluster;
+    while (cluster.box_count() < 10) cluster.add_box();
+    office.settle();
+    office.ask_all(Chore::beat, "timers", 1);
+    office.ask_all(Chore::count, "producer", 1);
+    office.ask_all(Chore::count, "producer", 2);
+    for (BoxId box = 0; box < cluster.box_count(); ++box) {
+        if (cluster.plan_of(clerk(0)).find(box) == nullptr) cluster.pause(box, 70s);
+    }
+    cluster.run_for(70s);
+    office.settle();
+    EXPECT_THAT(office.ask_all(Chore::count, "producer", 1), Each(1));
+}
+
 TEST(Keeping, NoKeyExpiresInABlackoutThatCatchesASeedOnItsWay) {
     for (Duration delay{}; delay < 20ms; delay += 3ms) {
         Office office(1);

@@ -318,20 +318,21 @@ void Primary::log_confirmed(Service& service) {
     if (const auto confirmed = service.channels.take_confirmed()) log(*confirmed);
 }
 
-// A primary that can commit nothing goes on logging, and its log may stand. Its records, replies and keys must not
-// expire meanwhile. An idle shard has nothing to commit, so it goes by its members' silence.
+// A primary that can commit nothing, or that no repeat of an input can reach, goes on logging, and its log may stand.
+// Its records, replies and keys must not expire meanwhile. An idle shard has nothing to commit, so it goes by its
+// members' silence.
 void Primary::log_outages() {
     constexpr Duration longest_pause = std::chrono::seconds(5);
-    if (replica_.log().committed() >= awaited_) {
+    if (replica_.log().committed() >= awaited_ && !turns_inputs_away() && lane_.box_takes_clients) {
         awaited_ = replica_.log().last();
-        awaited_since_ = lane_.now;
+        served_at_ = lane_.now;
     }
     const auto is_gone = [&](const Replicator::Follower& follower) {
         return lane_.peers.misses(follower.box, lane_.now, longest_pause);
     };
     const auto gone = static_cast<std::size_t>(std::ranges::count_if(replicator_->followers(), is_gone));
     const bool lacks_members = gone > 0 && 1 + replicator_->followers().size() - gone < copies_per_shard;
-    const bool lasts = lacks_members || lane_.now - awaited_since_ > longest_pause;
+    const bool lasts = lacks_members || lane_.now - served_at_ > longest_pause;
     if (lasts != in_outage_) log(event::Outage{in_outage_ = lasts});
 }
 

@@ -194,6 +194,9 @@ private:
     [[nodiscard]] bool overloaded(const Service& service) const { return door(service) != Admission::Door::open; }
     [[nodiscard]] bool returns_credit_early() const;
     [[nodiscard]] bool full() const;
+    [[nodiscard]] bool turns_inputs_away() const {
+        return lacks_disk_room_ || lane_.map->is_set_back(replica_.shard());
+    }
 
     LaneContext& lane_;
     Replica& replica_;
@@ -222,8 +225,8 @@ private:
     SlowCommits slow_commits_;
     std::pair<LogIndex, Instant> unsaved_commit_;  // An entry that was committed then, until it is saved.
     LogIndex last_at_trim_{};
-    LogIndex awaited_{};  // The log's end at `awaited_since_`.
-    Instant awaited_since_;
+    LogIndex awaited_{};  // The log's end at `served_at_`.
+    Instant served_at_ = lane_.now;
     bool in_outage_ = false;    // As the log has it.
     bool timers_wait_ = false;  // Likewise. See event::FullDisks.
     Protocol protocol_ = 0;     // The log has at least that.

@@ -56,7 +56,7 @@ void Primary::on(Endpoint from, const peer::Inputs& inputs) {
 }
 
 void Primary::offer(Service& service, Endpoint from, Bundle inputs) {
-    if (lacks_disk_room_ || lane_.map->is_set_back(replica_.shard())) {
+    if (turns_inputs_away()) {
         service.admission.on_refusing(from, inputs.kind);
         return refuse(from, inputs);
     }

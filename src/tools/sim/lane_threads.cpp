@@ -262,6 +262,7 @@ void LaneThread::measure_room() {
     const auto hundredths = [&](Duration time) {
         return static_cast<std::uint32_t>(std::clamp<std::int64_t>(100 * time / (now - before.at), 0, all));
     };
+    lane_.note_if_box_takes_clients(agent_.may_serve(site_.steady()));
     const std::uint32_t used = hundredths(busy - before.busy);
     const std::uint32_t stolen = used * static_cast<std::uint32_t>(machine.stolen_percent) / 100;
     lane_.on_cores({all, all - used, stolen, hundredths(measured_.upkeep - before.upkeep)},

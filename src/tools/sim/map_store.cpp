@@ -147,7 +147,6 @@ void MapStore::seat_running_boxes() {
 }
 
 void MapStore::found_afresh() {
-    std::vector<Host*> founders;
     std::vector<BoxId> needed;
     for (const BoxId box : box_ids(map_->boxes.size())) {
         const Box& listed = map_->boxes[box];
@@ -163,6 +162,8 @@ void MapStore::found_afresh() {
         found_at_ = world_.now() + 400ms;
         return;
     }
+    std::vector<Host*> founders;
+    founders.reserve(needed.size());
     for (const BoxId box : needed) founders.push_back(hosts_[box]);
     if (world_.now() < found_at_ || down_) return;
     const auto version_at = [](Host* host) { return host->agent().newest() ? host->agent().newest()->version : 0; };
