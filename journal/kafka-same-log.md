@@ -39,6 +39,7 @@ A cut is not ordered with what a client has seen, so a backup can have an input 
 
 Such a record has no digest, so the epoch alone decides. The epoch therefore became a position, which every shard has before any record of that epoch is sent. It changes only with the leader, so that costs little.
 A shard notes numbers only once it has the producer's position, or any sender could fill the table. Until then the bridge gives its landmark to every shard.
+At first the bridge read only that position, and not the mark in which 0.7.0 had kept the epoch. A model reading the change saw that a tail which was lost between the two bridges could then pass for compacted. The mark now counts until the position is set (`KafkaLostTail.IsNoticedByTheEpoch*`).
 
 ## A landmark that has expired
 

@@ -143,6 +143,22 @@ TEST_F(KafkaLostTail, StopsARunningBridgeThoughAMarkerLiesAtItsLandmark) {
     EXPECT_TRUE(has_applied(5));
 }
 
+TEST_F(KafkaLostTail, IsNoticedByTheEpochThatABridgeOf070HasLeft) {
+    write("old", 3);
+    const std::uintmax_t synced = std::filesystem::file_size(segment());
+    write("old", 2);
+    ASSERT_NO_FATAL_FAILURE(read_and_stop(5));
+    const std::string mark =
+        fmt::format(R"({{"blank":true,"producer":"meters:0:epoch","to":"home/kafka-bridge-0","seq":{},"after":0}})",
+                    position_of(cluster, "meters:0:epoch"));
+    cluster.client().ask({"DELETE", "/v1/producers/meters:0:epoch"});
+    ASSERT_EQ(cluster.client().ask({"POST", "/v1/inputs", mark}).at("status"), "saved");
+    cut_power(synced);
+    kafka.write_transaction("readings", {reading("new", 1)});
+    write("new", 2);
+    EXPECT_THAT(expect_failure(*start()), HasSubstr("no longer has that record"));
+}
+
 // Two new records get the lost offsets, and are deleted unread. That is a gap, which must stop the bridge.
 TEST_F(KafkaLostTail, IsNoticedThoughItWasRefilledAndDeleted) {
     write("old", 3);

@@ -100,7 +100,9 @@ void SameLog::check() {
     if (offset < checked_.oldest.offset) {
         check_expired(offset, epoch, checked_.oldest);
     } else {
-        check_kept(offset, landmark, epoch, checked_.end.offset);
+        // A bridge of 0.7.0 kept the epoch as a mark. It never raised that while idle, as `check_expired` needs.
+        const auto last_known = epoch >= 0 ? epoch : static_cast<std::int32_t>(marks_.read(epoch_kind)) - 1;
+        check_kept(offset, landmark, last_known, checked_.end.offset);
     }
     if (checked_.end.epoch > epoch) raise_epoch(checked_.end.epoch);
 }
