@@ -6,6 +6,7 @@
 #include "runtime/execute/execution.hpp"
 #include "runtime/snapshot/snapshot.hpp"
 #include "runtime/split/half.hpp"
+#include "support/known_bug.hpp"
 
 namespace tandem::oracle {
 namespace {
@@ -262,6 +263,85 @@ TEST_F(InShard, AbandonedQueriesLeaveRoomForScansAndEndWithTheirLease) {
     log(event::Tick{});
     EXPECT_FALSE(Cuts::has_query_work(*shard));
     EXPECT_THAT(finish(begin(totals)), HasSubstr("count"));
+}
+
+// Work that a query's walk does not do in pieces is done within an entry, while the whole shard waits.
+class KnownBugReaders : public InShard {
+protected:
+    static constexpr const char* search = "select count(*) as n from site where owner like '%fault%'";
+
+    // The search takes at least a piece for each.
+    void add_long_texts(int sites) {
+        for (int key = 0; key < sites; ++key)
+            send(fmt::format("site/{}", key), estate::Become{{.owner = std::string(500'000, '0')}});
+    }
+    int count_pieces() {
+        int pieces = 0;
+        for (; Cuts::has_query_work(*shard); ++pieces) Cuts::work_on_queries(*shard);
+        return pieces;
+    }
+    // As the node gives it to the gateway.
+    std::string scan(const CutContents& contents) {
+        const CutId cut{1000 + ++scans_};
+        ask(request::OpenCut{cut, contents});
+        ask(request::AdvanceCut{cut, CutStep::take});
+        ask(request::AdvanceCut{cut, CutStep::seal});
+        return std::string(std::get<answer::CutPage>(ask(request::ReadCut{cut, {}, 1'000'000})).bytes);
+    }
+
+private:
+    std::uint64_t scans_ = 0;
+};
+
+TEST_F(KnownBugReaders, OneRowIsNotWorkedOutForAllQueriesAtOnce) {
+    start();
+    add_long_texts(4);
+    for (int query = 0; query < 12; ++query) begin(search);
+    KNOWN_BUG(EXPECT_GE(count_pieces(), 4 * 12));
+}
+
+TEST_F(KnownBugReaders, AnInputWorksOutNoRow) {
+    start();
+    add_long_texts(20);
+    const CutId cut = begin(search);
+    for (int key = 0; key < 20; ++key) send(fmt::format("site/{}", key), estate::Become{});
+    KNOWN_BUG(EXPECT_GE(count_pieces(), 20));
+    EXPECT_EQ(finish(cut), "{\"n\":0}\n");
+}
+
+// It may end the query instead, which the gateway then begins again.
+TEST_F(KnownBugReaders, ASplitWorksOutNoRow) {
+    start();
+    add_long_texts(20);
+    const CutId cut = begin(search);
+    log(event::SplitInPlace{1, 0, {{0, static_cast<Point>(Layout(1).range_of(0).to / 2)}}});
+    const int pieces = count_pieces();
+    KNOWN_BUG(EXPECT_TRUE(pieces >= 20 || finish(cut) == "lost") << pieces);
+}
+
+TEST_F(KnownBugReaders, AnErasureSparesAQueryOfAnotherType) {
+    start();
+    add_sites(10);
+    send("purse/1", estate::Open{.trades = false});
+    const CutId cut = begin("select count(*) as n from site");
+    ask(request::Erase{"purse/1", producer_id("once")});
+    KNOWN_BUG(EXPECT_EQ(finish(cut), "{\"n\":10}\n"));
+}
+
+TEST_F(KnownBugReaders, ANodeMakesNoJsonForAScanOfFields) {
+    start();
+    send("site/1", estate::Become{{.history = std::vector<std::int16_t>(10'000, -12'345)}});
+    const std::size_t whole = scan({CutContents::Kind::states}).size();
+    KNOWN_BUG(EXPECT_LE(scan({CutContents::Kind::states, "", {"history"}}).size(), whole));
+}
+
+TEST_F(KnownBugReaders, AScanTellsOfMessagesThatWaitAtAParkedProcess) {
+    start();
+    send("site/{a}1", estate::Become{});
+    log(event::Divergence{"site/{a}1", "it parks"});
+    const std::string before = scan({CutContents::Kind::states, "site/{a}1"});
+    send("site/{a}2", estate::Notify{"site/{a}1"});
+    KNOWN_BUG(EXPECT_NE(scan({CutContents::Kind::states, "site/{a}1"}), before));
 }
 
 }  // namespace
