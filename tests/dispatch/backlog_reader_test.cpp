@@ -246,6 +246,14 @@ TEST_F(BacklogOfTwoShards, HidesNoRecordBehindWhatAPartAcknowledgesWhileItOpens)
     EXPECT_THAT(seen, ElementsAre("open at 0", "record 20"));
 }
 
+TEST_F(BacklogOfTwoShards, TellsAReaderOfAnotherRestoreOfWhatThisOneHasAcknowledged) {
+    const Bookmark of_twin{{restored + 90}, 1, Issuer{7, 70}};
+    rig.dispatcher.add(std::make_shared<BacklogReader>(rig.dispatcher.calls(), *this, "c", "", of_twin));
+    answer_poll({{.page = {.latest = restored + 100}, .from = {restored + 30}, .birth = 1}});
+    const std::string acknowledged = std::to_string(restored + 30);
+    EXPECT_THAT(seen, ElementsAre("open at " + acknowledged, "gap to " + acknowledged));
+}
+
 TEST_F(BacklogOfTwoShards, HasNoGapForAReaderAtTheAcknowledgement) {
     read_after(30);
     answer_poll({{.page = {.latest = 100}, .from = StreamPosition::last_at(30)}});

@@ -1,6 +1,7 @@
 // Random trees of failovers, returns to older disks and restores. A reader of any history may come to any other.
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <random>
 
 #include "protocol/eras.hpp"

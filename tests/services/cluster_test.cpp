@@ -297,6 +297,21 @@ TEST(Services, ThatAnswerAnOverlapWith409AreAskedUntilTheyHaveTheFirstAnswer) {
     EXPECT_TRUE(eventually([&] { return cluster.state("payer/a").at("cents") == 9; })) << cluster.state("payer/a");
 }
 
+TEST(Services, ThatDropAKeptConnectionAndRefuseTheRepeatMayHaveActed) {
+    std::atomic<int> requests = 0;
+    const HttpService service([&](const ServiceRequest& /*request*/) {
+        const int request = ++requests;
+        return request == 1 ? ServiceResponse{200, "{}"} : ServiceResponse{request == 2 ? 0 : 402, ""};
+    });
+    TestCluster cluster({.module = PAYERS, .boxes = 3});
+    set_market(cluster, service.url());
+    cluster.send("payer/a", "Pay", "{}");
+    ASSERT_TRUE(eventually([&] { return cluster.state("payer/a").at("paid") == 1; }));
+    cluster.send("payer/a", "Pay", "{}");
+    ASSERT_TRUE(eventually([&] { return !cluster.state("payer/a").at("refusals").as_array().empty(); }));
+    EXPECT_THAT(serialize(cluster.state("payer/a").at("refusals")), HasSubstr("may have taken effect"));
+}
+
 TEST(Services, AreUnderstoodWhateverTheFieldsHoldThatTheReplyLacks) {
     const std::vector<std::string> others{R"("note":"\ud83d")",
                                           R"("\udc00":{"\ud83d":["\"}\\",1]})",

@@ -151,10 +151,20 @@ void BacklogReader::open() {
     }
     if (delivered_ > acknowledged_) remind_at_ = calls_.now() + reminder_interval;
     sink_->on_open(bookmark_at(delivered_), standing.has_seen_other_history);
-    const bool has_own_place = after_ && (standing.is_position_good || !standing.has_seen_other_history);
-    if (!has_own_place || delivered_ >= std::max(acknowledged_, furthest_part_) || is_stopped()) return;
+    if (!after_ || is_stopped()) return;
+    const bool has_own_place = standing.is_position_good || !standing.has_seen_other_history;
+    if (has_own_place ? delivered_ >= std::max(acknowledged_, furthest_part_) : !is_acknowledged_beyond(*after_))
+        return;
     delivered_ = std::max(delivered_, acknowledged_);
     sink_->on_gap(bookmark_at(delivered_));
+}
+
+// For an id of another history. Its reader has had none of the records that a restored cluster has made itself.
+bool BacklogReader::is_acknowledged_beyond(const Bookmark& foreign) const {
+    const Stamp first_own = latest_ - latest_ % stamps_per_restore;
+    const bool is_of_other_cluster = foreign.issuer && issuer_ && foreign.issuer->birth != issuer_->birth;
+    return acknowledged_ > foreign.position ||
+           (is_of_other_cluster && first_own != 0 && acknowledged_.stamp >= first_own);
 }
 
 // Under protocol 10 only the map tells of one.

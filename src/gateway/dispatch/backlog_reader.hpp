@@ -63,6 +63,7 @@ private:
     void leave_out_other_shards();
     Source* answered_source(std::uint64_t tag);
     void open();
+    [[nodiscard]] bool is_acknowledged_beyond(const Bookmark& foreign) const;
     void reopen_after_recovery_of_0_6();
     void reopen();
     [[nodiscard]] std::optional<BacklogSink::End> check(ShardId shard, const answer::Followed& followed,

@@ -36,10 +36,10 @@ std::string url_of(const ServicePlace& place, std::string_view to) {
 }
 
 // The IETF's draft on Idempotency-Key has a service answer 409 while it works on an earlier attempt. It may also be a
-// refusal, so it is believed once the pauses between attempts have added up to two minutes.
+// refusal, so it is believed once the pauses between attempts have added up to about 15 s.
 bool may_be_overlap(long status, std::uint32_t earlier_attempts) {
     constexpr long conflict = 409;
-    constexpr std::uint32_t most_attempts = 20;
+    constexpr std::uint32_t most_attempts = 10;
     return status == conflict && earlier_attempts != 0 && earlier_attempts < most_attempts;
 }
 

@@ -1,5 +1,6 @@
 #include "gateway/outside/poster.hpp"
 
+#include <fmt/format.h>
 #include <poll.h>
 #include <pthread.h>
 #include <sys/epoll.h>
@@ -41,8 +42,14 @@ struct Transfer {
     Post post;
     PostResult result;
     AnswerHead head;
+    int sendings = 0;                 // libcurl sends a request again by itself if a kept connection breaks.
     std::vector<curl_slist> headers;  // They point into `post`, and so cost no allocation for each line.
 };
+
+int count_sending(void* transfer, char* /*address*/, char* /*own_address*/, int /*port*/, int /*own_port*/) {
+    ++static_cast<Transfer*>(transfer)->sendings;
+    return CURL_PREREQFUNC_OK;
+}
 
 std::size_t take_body(char* bytes, std::size_t /*one*/, std::size_t count, void* transfer) {
     PostResult& result = static_cast<Transfer*>(transfer)->result;
@@ -194,6 +201,8 @@ private:
         curl_.easy_setopt(handle, CURLOPT_WRITEFUNCTION, &take_body);
         curl_.easy_setopt(handle, CURLOPT_HEADERDATA, &transfer);
         curl_.easy_setopt(handle, CURLOPT_HEADERFUNCTION, &take_header);
+        curl_.easy_setopt(handle, CURLOPT_PREREQDATA, &transfer);
+        curl_.easy_setopt(handle, CURLOPT_PREREQFUNCTION, &count_sending);
         curl_.easy_setopt(handle, CURLOPT_OPENSOCKETDATA, &sockets_);
         curl_.easy_setopt(handle, CURLOPT_OPENSOCKETFUNCTION, &ServiceSockets::open);
         curl_.easy_setopt(handle, CURLOPT_CLOSESOCKETDATA, &sockets_);
@@ -212,6 +221,7 @@ private:
         transfer.post = std::move(post);
         transfer.result = {transfer.post.id};
         transfer.head = {};
+        transfer.sendings = 0;
         list_headers(transfer);
         CURL* const handle = transfer.handle;
         // With any value, libcurl decodes what the service compresses all the same.
@@ -253,6 +263,9 @@ private:
         }
         if (code != CURLE_OK && !transfer.result.is_too_large) return curl_.easy_strerror(code);
         if (!transfer.head.is_whole || status < 200) return "the answer ended within its headers";
+        // The first may have acted, and a call's shard knows only of the attempts that have failed.
+        if (transfer.sendings > 1 && status / 100 != 2 && !asks_for_repeat(status))
+            return fmt::format("the connection broke, and the service answered a repeat with {}", status);
         // The last answer may have been damaged, and this one sound.
         if (const auto doubt = doubts_.find(key); doubt != doubts_.end() && doubt->second.is_undecodable &&
                                                   !is_whole_object(transfer.result.text) &&
