@@ -31,8 +31,8 @@ For about one sync after a box returns, its disk has no record yet. It then look
 
 **Why this is safe.** The count of bad disks only decides whether a shard stops beyond the promise. The Spin model notices no bad disk at all, and keeps every commit with any two, so it needed no change. Beyond the promise, a dated disk that later commits and goes back again is found as any old disk is, by its witnesses.
 
-**Cost.** Heartbeats of a box whose disk was once lost are up to eight bytes longer. `can_lose` is one lower for a moment after each restart, and while a new box fetches its first copy.
+**Cost.** Heartbeats of a box whose disk was once lost are up to eight bytes longer. `can_lose` is one lower for a moment after each restart. At first it also counted new boxes, and so was too low just after a cluster's first start.
 
-**Where it ends.** A disk that is cut short, and not old, dates each shard's loss only as it reads that shard. `can_lose` is too high between its first complete copy and its last read.
+**Where it ends.** A disk that is cut short, and not old, dates each shard's loss only as it reads that shard. `can_lose` is too high between its first complete copy and its last read. It is also too high for one sync after a drained box returns with a wiped disk, since the map cannot tell that from a new box.
 
 **Tests.** `tests/simulation/mended_disks_test.cpp`, and `HighWaterTest.ALossThatIsOnRecordIsNoNewsFromAWitnessThatWasAway`.

@@ -44,7 +44,11 @@ std::vector<bool> find_proven_disks(const Map& map) {
 // How many disks a blackout may take before a claim counts three bad ones in some line-up, and stops its shard.
 std::size_t spare_disks(const Map& map) {
     const std::vector<bool> is_proven = find_proven_disks(map);
-    const auto may_be_bad = [&](Member member) { return map.boxes[member.box].serves() && !is_proven[member.box]; };
+    const auto may_be_bad = [&](Member member) {
+        const Box& box = map.boxes[member.box];
+        const bool has_returned = member.has_held || box.strikes > 0;  // A new box has had nothing to lose.
+        return box.serves() && has_returned && !is_proven[member.box];
+    };
     std::size_t most_bad = 0;
     for (const ShardPlan& plan : map.shards) {
         for (const LineUp& line_up : plan.line_ups)

@@ -100,5 +100,13 @@ TEST_P(EitherWay, ABlackoutMayTakeAsManyDisksAsTheStatusSaysWhileABadOneReturns)
     }
 }
 
+TEST(MendedDisks, ANewBoxTakesNothingFromWhatCanBeLost) {
+    Story story(with_spares(2, with_boxes(5)));
+    const BoxId added = story.cluster.add_box();
+    const auto has_joined = [&](const ShardPlan& plan) { return plan.find(added) != nullptr; };
+    ASSERT_TRUE(story.cluster.run_until([&] { return std::ranges::any_of(story.cluster.map().shards, has_joined); }));
+    EXPECT_EQ(health_of(story.cluster.map()).spare_boxes, 2U);
+}
+
 }  // namespace
 }  // namespace tandem::sim
