@@ -12,11 +12,6 @@ using testing::IsEmpty;
 struct Bundles : testing::Test {
     static constexpr BoxId gateway = stepped::outsider;
 
-    Bundles() {
-        shard.speak(since::bundles);
-        shard.run();
-    }
-
     void submit(ByteView letters, RequestKind kind = RequestKind::input, Edition edition = 0) {
         for (const char& letter : letters) {
             wire::put_frame<from_gateway::Any>(shard.boxes[gateway].requests,
