@@ -4,7 +4,7 @@ All were found by a model testing the Kafka bridges.
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| A union of two records was applied as a message whose optional fields were all null | The branch's name passed for a new field | Lenient JSON refuses a struct that has only unknown fields. The bridge stops if a union would pass for a map, or for a struct with a field of a branch's name |
+| A union of two records was applied as a message whose optional fields were all null | The branch's name passed for a new field | The bridge stops if a union would pass for a map or a struct. Lenient JSON also refuses a message that has only unknown fields |
 | 123.45 arrived as 12345 | A `scale` that was no integer counted as 0 | Such a decimal is plain bytes, as Avro's specification says, and so fits no number |
 | A local time became one in UTC, both ways | `local-` was dropped, and nothing asked for the field's clock | One table gives each logical type its unit and clock |
 | A time in a pair, or in a record that is read as a map, was not checked. This was only read | The check followed fewer ways than the cluster's reader of JSON | It follows them all |
@@ -14,6 +14,7 @@ All were found by a model testing the Kafka bridges.
 
 The new names are themselves incompatible with a subject in which 0.7.0 has registered two tuples of one type. So if the registry refuses a schema, the bridge offers it as 0.7.0 spelt it. Such a subject still refuses a tuple of that type in front of those two.
 
-**Cost.** A lenient sender can no longer send only new fields to a struct whose own are all optional.
+**Cost.** A lenient sender can no longer send only new fields in a message whose own are all optional.
+The first fix refused that at any depth. A model testing it showed that a topic whose nested record had grown apart from the module's then stopped, though 0.7.0 promised to read it.
 
 **Tests.** `Avro.*`, `KafkaAvro.AKeysSchemaIsAwaitedWhileTheRegistryLags` and `KafkaAvro.ASubjectThatAnEarlierBridgeBeganKeepsItsNames`.

@@ -172,16 +172,32 @@ struct Columns {
 };
 TANDEM_FIELDS(Columns, watt_hours, volts)
 
-TEST(Avro, AUnionOfRecordsIsNoMessageWhoseFieldsAreAllNull) {
-    const auto module = module_of<Columns>();
+struct Row {
+    std::optional<Columns> columns;
+};
+TANDEM_FIELDS(Row, columns)
+
+TEST(Avro, AUnionOfRecordsIsNoStructWhoseFieldsAreAllNull) {
+    const std::string either = R"([{"type":"record","name":"Columns","fields":[{"name":"watt_hours","type":"long"}]},
+                                   {"type":"record","name":"Alarm","fields":[]}])";
+    const auto problem_with = [](const auto& module, const std::string& schema) {
+        return check_meaning(Decoder(schema).shape(), *module, module->messages().at(0).type).value_or("");
+    };
+    EXPECT_THAT(problem_with(module_of<Columns>(), either), HasSubstr("is a union"));
+    EXPECT_THAT(problem_with(module_of<Row>(),
+                             R"({"type":"record","name":"Row","fields":[{"name":"columns","type":)" + either + "}]}"),
+                HasSubstr("columns is a union"));
+}
+
+TEST(Avro, ARecordMustHaveOneOfTheMessagesFieldsButThoseWithinItNeedNot) {
+    const auto module = module_of<Row>();
     const auto fits = [&](const std::string& json) {
         Buffer message;
         return !schema::message_from_json(*module, module->messages().at(0), json, message, schema::Handling::lenient);
     };
-    EXPECT_FALSE(fits(json_of(R"([{"type":"record","name":"Columns","fields":[{"name":"watt_hours","type":"long"}]},
-                                  {"type":"record","name":"Alarm","fields":[]}])",
-                              "\0\6"s)));
-    EXPECT_TRUE(fits(R"({"volts":null,"amps":1})"));
+    EXPECT_FALSE(fits(R"({"alarm":1})"));
+    EXPECT_TRUE(fits(R"({"columns":null,"alarm":1})"));
+    EXPECT_TRUE(fits(R"({"columns":{"amps":1}})"));
     EXPECT_TRUE(fits("{}"));
 }
 

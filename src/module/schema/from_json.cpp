@@ -105,7 +105,7 @@ public:
         write_raw(out_, message.fingerprint);
         const Type& type = schema_.type(message.type);
         if (!json_.at_end()) {
-            structure(type);
+            structure(type, /*is_message=*/true);
             json_.expect_end();
         } else if (type.parts.empty()) {
             write_raw(out_, false);
@@ -219,7 +219,7 @@ private:
             type.size == sizeof(float) ? floating_from<float>(text, type) : floating_from<double>(text, type));
     }
 
-    void structure(const Type& type) {
+    void structure(const Type& type, bool is_message = false) {
         expect(JsonKind::object, type);
         const std::size_t start = out_.size();
         Spans spans(type.parts.size());
@@ -237,7 +237,7 @@ private:
         };
         const auto is_field = [&](std::string_view key) { return find_field(type, key) != nullptr; };
         if (handling_ == Handling::lenient) {
-            lenient_members(type, read_field);
+            lenient_members(type, is_message, read_field);
         } else {
             skips_unknown_fields_ ? json_.wanted_members(is_field, read_field) : json_.object(read_field);
         }
@@ -245,7 +245,7 @@ private:
         if (in_order < type.parts.size()) arrange(type, spans, start);
     }
 
-    void lenient_members(const Type& type, const auto& read_field) {
+    void lenient_members(const Type& type, bool is_message, const auto& read_field) {
         boost::container::small_vector<bool, 16> is_named(type.parts.size());
         std::optional<std::string> unknown;
         json_.object([&](std::string_view key) {
@@ -257,8 +257,8 @@ private:
             is_named[static_cast<std::size_t>(field - type.parts.data())] = true;
             json_.peek() == JsonKind::null && !is_optional(*field) ? json_.null() : read_field(field->name);
         });
-        // With none of the fields, it is a value of another type, however optional they are.
-        const bool is_of_this_type = std::ranges::count(is_named, true) != 0;
+        // With none of the fields, it is a message of another type, however optional they are.
+        const bool is_of_this_type = !is_message || std::ranges::count(is_named, true) != 0;
         for (std::size_t place = 0; unknown && place < type.parts.size(); ++place) {
             if (is_named[place] || (is_of_this_type && is_optional(type.parts[place]))) continue;
             throw BadValue(fmt::format("it lacks the field {}, and has the unknown field {}", type.parts[place].name,

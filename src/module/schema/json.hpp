@@ -8,8 +8,8 @@
 namespace tandem::schema {
 
 // Lenient handling is for a sender whose types grow on their own. A null counts as left out. A struct may have unknown
-// fields, but only if it has each of its own that is not optional, and at least one, since otherwise one may be
-// misspelt or renamed.
+// fields, but only if it has each of its own that is not optional, since otherwise one may be misspelt or renamed.
+// The message itself must have at least one of its own.
 enum class Handling : bool { strict, lenient };
 
 // Appends a whole message: fingerprint and body. Strict: an unknown or repeated field, a wrong type, a number out of

@@ -91,6 +91,11 @@ public:
     schema::Problem problem;
 
 private:
+    [[nodiscard]] bool needs_no_field(const schema::Type& type) const {
+        const auto is_optional = [&](const auto& field) { return module_.type(field.type).kind == Kind::optional; };
+        return type.kind == Kind::structure && !type.parts.empty() && std::ranges::all_of(type.parts, is_optional);
+    }
+
     void compare_members(const Shape& shape, const schema::Type& type) {
         for (const auto& [name, part] : shape.parts) {
             const auto* const same = type.kind == Kind::map ? &type.parts[1] : schema::find_field(type, name);
@@ -99,14 +104,14 @@ private:
     }
 
     // JSON has a union of several kinds as an object whose one member is named after the branch. The cluster refuses
-    // that for a struct with no such field.
+    // that for a struct that needs another field.
     void compare_union(const Shape& shape, schema::TypeId id, const std::string& field) {
         const schema::Type& type = module_.type(id);
         if (type.kind == Kind::variant && shape.has_several_kinds()) return compare_members(shape, type);
         for (const auto& [name, branch] : shape.parts) {
             if (!shape.has_several_kinds()) {
                 compare(*branch, id, field);
-            } else if (type.kind == Kind::map || schema::find_field(type, name) != nullptr) {
+            } else if (type.kind == Kind::map || schema::find_field(type, name) != nullptr || needs_no_field(type)) {
                 problem = fmt::format("the topic's {} is a union, but the module's is no variant", field);
             }
         }
