@@ -14,6 +14,9 @@
 | A function on a `Flow<Job>` waited for a message that `Repair` did not accept | The compiler went by the class's name, and TypeScript by its fields | It goes by assignability, unless the call is on a handler's own context. A receive that still slips through parks, and says why |
 | After a deploy or a rollback, a receive lost its turn to later ones. A model testing upgrades found it before any release had it | A module of 0.7.0 writes a time, and later ones wrote the number of a timer in its place | A journal has both, and the numbers count only between two that have them. We first told them apart by their size, but a process's numbers begin at a random one |
 
+A model that tested these fixes found that the first cure for functions bound the winner too. A session that `connect(ctx)` had returned from a race could never receive again. So each promise that a race gets from the program's functions is now a *branch*, and only one that is still pending when the race ends loses its receives.
+It also found a context of a generic type unbound, and a race with an `await` passed over in silence. The build now refuses that race if it plainly calls a function that receives.
+
 ## The hand-over
 
 | Option | Verdict |

@@ -80,12 +80,25 @@ await describe("a value", { concurrency: 3 }, () => {
     });
 });
 
-test("--drop cannot give a new unit to a message that a handler may hold", () => {
-    const program = (type: string): string => `import type { TimeUs } from "tandem";
-        interface Due { at: ${type} }
+test("--drop cannot give a new unit to a message that a handler may hold", async () => {
+    const places = {
+        plain: "@",
+        either: "@ | string",
+        pair: "[string, @]",
+        keyed: "Map<@, string>",
+        within: "{ at?: @ }[]",
+    };
+    const program = (type: string, plain = type): string => `import type { TimeUs } from "tandem";
+        interface Due { ${Object.entries(places)
+            .map(([name, form]) => `${name}: ${form.replace("@", name === "plain" ? plain : type)};`)
+            .join(" ")} }
         export class P { static async onGo(ctx: Flow<P>, _: Go): Promise<void> { await ctx.receive<Due>(1e9); } }`;
-    return withCluster(program("Int"), async (cluster) => {
-        await assert.rejects(cluster.deploy(await build(program("TimeUs")), ["Due.at"]), /read in the new unit/);
-        await cluster.deploy(await build(program("string")), ["Due.at"]);
+    const later = await build(program("TimeUs"));
+    await withCluster(program("Int"), async (cluster) => {
+        for (const drops of [["Due"], Object.keys(places).map((name) => `Due.${name}`)]) {
+            const refusal = await cluster.deploy(later, drops).then(() => "", String);
+            assert.equal(refusal.match(/read in the new unit/g)?.length, Object.keys(places).length, refusal);
+        }
+        await cluster.deploy(await build(program("Int", "string")), ["Due.plain"]);
     });
 });

@@ -141,6 +141,46 @@ await describe("a function that a race has called", { concurrency: 3 }, () => {
         assert.deepEqual(await closePoll(cluster), ["none", "a"]);
     });
 
+    test("leaves its context and its receives alive if it wins", async () => {
+        const cluster = await startPoll(`const connect = async (own: Flow<Poll>) => {
+                const first = own.receive<No>(Infinity);
+                await own.sleep(1);
+                return { first, read: () => own.receive<Yes>(5000) };
+            };
+            const session = await Promise.race([connect(ctx), ctx.sleep(500)]);
+            note(await session?.read());
+            note(await session?.first);`);
+        for (const type of ["No", "Yes"]) await cluster.submit("poll/1", type, { by: type });
+        assert.deepEqual(await closePoll(cluster), ["Yes", "No"]);
+    });
+
+    const calls = {
+        "through a type parameter": "(<C extends Flow<Poll>>(own: C) => Promise.race([late(own), own.sleep(1)]))(ctx)",
+        "for each of a list": "Promise.race([...[1, 2].map(() => late(ctx)), ctx.sleep(1)])",
+        "in an inner race": "Promise.race([Promise.any([late(ctx)]).then((vote) => vote), ctx.sleep(1)])",
+    };
+    for (const [how, race] of Object.entries(calls)) {
+        test(`${how} takes no message once it has lost`, async () => {
+            const cluster =
+                await startPoll(`const late = async (own: Flow<Poll>) => { await own.sleep(10); return own.receive<Yes>(Infinity); };
+                note(await ${race});
+                await ctx.sleep(5000);
+                note(await ctx.receive<Yes>(1000));`);
+            await cluster.submit("poll/1", "Yes", { by: "a" });
+            assert.deepEqual(await closePoll(cluster), ["none", "a"]);
+        });
+    }
+
+    test("may stand beside an await only if it receives nothing", async () => {
+        const body = (
+            call: string,
+        ): string => `const inner = () => ctx.${call}, outer = async (_: unknown) => { await inner(); };
+            await Promise.race([outer(await ctx.sleep(1)), ctx.sleep(1)]);
+            await ctx.receive<No>(1);`;
+        await buildPoll(body("sleep(1)"));
+        await assert.rejects(buildPoll(body("receive<Yes>(1)")), /Await this before the race/);
+    });
+
     test("hears of its signal's abort after the race", async () => {
         const cluster = await startPoll(`const stop = new AbortController();
             const vote = (own: Flow<Poll>) => own.receive<Yes>(Infinity, stop).catch(() => note({ by: "aborted" }));

@@ -54,33 +54,66 @@ bool holds_objects(const Schema& schema, TypeId id) {
     return holds_objects(schema, type.parts[0].type);
 }
 
-// Calls `visit(holder, field, later)` for each field that the operator drops, and that the later type has too.
-void for_each_reset(const DeployPlan& plan, TypeId from_id, TypeId to_id, std::set<std::pair<TypeId, TypeId>>& seen,
-                    const auto& visit) {
+// By its name, or else by its place.
+const description::Part* counterpart_in(const Type& to, const description::Part& part, std::size_t place) {
+    if (!part.name.empty()) return find_field(to, part.name);
+    return place < to.parts.size() ? &to.parts[place] : nullptr;
+}
+
+void find_resets(const DeployPlan& plan, TypeId from_id, TypeId to_id, std::set<std::pair<TypeId, TypeId>>& seen,
+                 Lines& lines) {
     const Type& from = plan.running.type(from_id);
     const Type& to = plan.next.type(to_id);
     if (!seen.emplace(from_id, to_id).second) return;
     if (to.kind == Kind::optional && from.kind != to.kind)
-        return for_each_reset(plan, from_id, to.parts[0].type, seen, visit);
+        return find_resets(plan, from_id, to.parts[0].type, seen, lines);
     for (std::size_t place = 0; place < from.parts.size(); ++place) {
         const description::Part& part = from.parts[place];
-        const description::Part* const later = !part.name.empty()        ? find_field(to, part.name)
-                                               : place < to.parts.size() ? &to.parts[place]
-                                                                         : nullptr;
+        const description::Part* const later = counterpart_in(to, part, place);
         if (later == nullptr) continue;
-        if (is_dropped(plan.drops, from, part.name)) {
-            visit(from, part, later->type);
-        } else {
-            for_each_reset(plan, part.type, later->type, seen, visit);
+        if (!is_dropped(plan.drops, from, part.name) || !holds_objects(plan.running, part.type)) {
+            find_resets(plan, part.type, later->type, seen, lines);
+        } else if (std::ranges::any_of(differences(plan.running, part.type, plan.next, later->type, {}),
+                                       [](const Difference& one) { return one.effect >= Difference::Effect::loss; })) {
+            add_once(lines, fmt::format("{0}.{1} cannot be reset, because other places may share its objects. Give the "
+                                        "field a new name, and keep --drop {0}.{1}",
+                                        from.name, part.name));
         }
     }
 }
 
-// Of the number that a field has, alone or in a list or the like. It is empty for a plain one.
-std::optional<std::string_view> unit_in(const Schema& schema, TypeId id) {
+// What a value of the type may be, since a journal has no mark for an optional or a union. Only a union's have names.
+std::vector<description::Part> alternatives_of(const Schema& schema, TypeId id) {
     const Type& type = schema.type(id);
-    if (type.kind == Kind::boolean || type.kind == Kind::text || type.kind >= Kind::tuple) return std::nullopt;
-    return type.parts.empty() ? std::string_view(type.name) : unit_in(schema, type.parts.back().type);
+    if (type.kind == Kind::optional) return alternatives_of(schema, type.parts[0].type);
+    return type.kind == Kind::variant ? type.parts : std::vector<description::Part>{{"", id}};
+}
+
+bool is_number(const Type& type) {
+    return type.kind > Kind::boolean && type.kind < Kind::text;
+}
+
+// Adds each field that has a number which the later type would take in another unit. `field` holds these two types.
+void find_new_units(const DeployPlan& plan, const std::string& field, TypeId from_id, TypeId to_id,
+                    std::set<std::pair<TypeId, TypeId>>& seen, Lines& fields) {
+    const std::vector<description::Part> laters = alternatives_of(plan.next, to_id);
+    for (const description::Part& earlier : alternatives_of(plan.running, from_id)) {
+        const Type& from = plan.running.type(earlier.type);
+        std::set<std::string_view> units;
+        for (const description::Part& later : laters) {
+            const Type& to = plan.next.type(later.type);
+            if (is_number(to)) units.insert(to.name);
+            const bool are_other_structs = from.kind == Kind::structure && !earlier.name.empty() &&
+                                           !later.name.empty() && earlier.name != later.name;
+            if (from.kind != to.kind || are_other_structs || !seen.emplace(earlier.type, later.type).second) continue;
+            for (std::size_t place = 0; const description::Part& part : from.parts) {
+                const std::string holder = from.kind == Kind::structure ? from.name + "." + part.name : field;
+                if (const description::Part* const its = counterpart_in(to, part, place++))
+                    find_new_units(plan, holder, part.type, its->type, seen, fields);
+            }
+        }
+        if (is_number(from) && !units.empty() && !units.contains(from.name)) add_once(fields, field);
+    }
 }
 
 // The start of the path up to a field that only the later struct has. The items of a collection get no initial values.
@@ -159,19 +192,10 @@ Problem check_confirmations(const Schema& running, const Schema& next, Confirmat
 Problem check_resets_of_shared_objects(const DeployPlan& plan) {
     Lines lines;
     std::set<std::pair<TypeId, TypeId>> seen;
-    const auto check = [&](const Type& holder, const description::Part& field, TypeId later) {
-        const auto loses = [](const Difference& one) { return one.effect >= Difference::Effect::loss; };
-        if (!holds_objects(plan.running, field.type) ||
-            std::ranges::none_of(differences(plan.running, field.type, plan.next, later, {}), loses))
-            return;
-        add_once(lines, fmt::format("{0}.{1} cannot be reset, because other places may share its objects. Give the "
-                                    "field a new name, and keep --drop {0}.{1}",
-                                    holder.name, field.name));
-    };
     for_each_shared_type(plan.running, plan.next, [&](const Process& earlier, const Process& later) {
         if (!plan.drops.empty() && has_notes(plan.running, earlier) && has_notes(plan.next, later) &&
             !find_upgrade_hook(plan.running, earlier.state, plan.next, later))
-            for_each_reset(plan, earlier.state, later.state, seen, check);
+            find_resets(plan, earlier.state, later.state, seen, lines);
     });
     return problem_of(lines);
 }
@@ -179,13 +203,6 @@ Problem check_resets_of_shared_objects(const DeployPlan& plan) {
 Problem check_resets_of_held_messages(const DeployPlan& plan) {
     Lines lines;
     std::set<std::pair<TypeId, TypeId>> seen;
-    const auto check = [&](const Type& holder, const description::Part& field, TypeId later) {
-        const auto [before, after] = std::pair(unit_in(plan.running, field.type), unit_in(plan.next, later));
-        if (!before || !after || before == after) return;
-        add_once(lines, fmt::format("{0}.{1} cannot be reset, because a waiting handler may hold its number, which "
-                                    "would be read in the new unit. Give the message a hook, or the field a new name",
-                                    holder.name, field.name));
-    };
     const auto has_flows = [](const Schema& schema, const Process& process) {
         return is_from_typescript(schema) && find_field(schema.type(process.state), flows_field) != nullptr;
     };
@@ -194,9 +211,14 @@ Problem check_resets_of_held_messages(const DeployPlan& plan) {
         for (const Message& sent : earlier.accepts) {
             const Message* const later = find_accepted(process, sent.name);
             if (later != nullptr && !find_message_hook(plan.running, sent, plan.next, process))
-                for_each_reset(plan, sent.type, later->type, seen, check);
+                find_new_units(plan, sent.name, sent.type, later->type, seen, lines);
         }
     });
+    for (std::string& field : lines) {
+        field +=
+            " cannot change its unit by --drop, because a waiting handler may hold its number, which would be read in "
+            "the new unit. Give the message a hook, or the field a new name";
+    }
     return problem_of(lines);
 }
 

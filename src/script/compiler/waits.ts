@@ -58,6 +58,18 @@ function findPause(node: TS.Node): TS.Node | undefined {
     return ts.isFunctionLike(node) ? undefined : ts.forEachChild(node, findPause);
 }
 
+/** Whether the code has one of these calls, or plainly calls a function that does. */
+function leadsToAny({ checker }: Source, start: TS.Node, calls: Set<TS.Node>): boolean {
+    const reached = new Set([start]);
+    for (const code of reached) {
+        forEachNode(code, (node) => {
+            if (calls.has(node)) reached.add(node);
+            else if (ts.isCallExpression(node)) reached.add(checker.getResolvedSignature(node)?.declaration ?? start);
+        });
+    }
+    return [...calls].some((call) => reached.has(call));
+}
+
 /**
  * A receive that has lost a race would take a message that nothing waits for. One that is written within the race, or in
  * a function that the race calls, has no other listener, so it ends with that race.
@@ -65,6 +77,8 @@ function findPause(node: TS.Node): TS.Node | undefined {
 export class Races {
     /** Each race's variable, which tells one run of it from another. */
     readonly #variables = new Map<TS.Node, string>();
+    /** The expressions that give a race a promise by calling the program's functions. Each has a variable too. */
+    readonly #branches = new Map<TS.Node, { variable: string; ofRace: string }>();
 
     constructor(private readonly source: Source) {}
 
@@ -72,26 +86,24 @@ export class Races {
     around(receive: TS.CallExpression): string {
         const races = this.#racesAround(receive);
         const pause = races.map(findPause).find((each) => each !== undefined);
-        if (pause) this.source.fail(pause, "a race that has a receive in it cannot await. Await this before the race");
+        if (pause) this.#refusePause(pause);
         const variables = races.map((race) => this.#variableOf(race));
         return `[${[...variables, ...(this.#isRacedAsVariable(receive) ? [wholeHandler] : [])].join(", ")}]`;
     }
 
     /** For a program that has receives: any of its own functions that a race calls may begin one. */
-    followCalls(): void {
+    followCalls(received: Received[]): void {
         const { source } = this;
         const visit = (node: TS.Node): void => {
             if (!ts.isCallExpression(node) && !ts.isNewExpression(node)) return;
-            const races = this.#racesAround(node).filter((race) => race !== node && !findPause(race));
-            if (races.length === 0) return;
-            const called = source.checker.getResolvedSignature(node)?.declaration;
-            const takesFunction = node.arguments?.some(
-                (each) => !ts.isFunctionLike(each) && this.#typeOf(each).getCallSignatures().length > 0,
-            );
-            if (called && (source.isTandems(called) || (isOfLanguage(called) && !takesFunction))) return;
-            const variables = races.map((race) => this.#variableOf(race)).join(", ");
-            for (const context of node.arguments?.filter((each) => this.#isFlow(each)) ?? []) {
-                source.insert(node.getSourceFile(), context.getStart(), `__tandemInRaces([${variables}], `);
+            const races = this.#racesAround(node.parent);
+            if (races.length === 0 || !this.#mayCallProgram(node)) return;
+            const pause = races.map(findPause).find((each) => each !== undefined);
+            if (pause && leadsToAny(source, node, new Set(received.map(({ call }) => call)))) this.#refusePause(pause);
+            const branches = races.flatMap((race) => (findPause(race) ? [] : (this.#branchOf(race, node) ?? [])));
+            for (const context of branches.length > 0 ? (node.arguments ?? []) : []) {
+                if (!this.#isFlow(context)) continue;
+                source.insert(node.getSourceFile(), context.getStart(), `__tandemInBranches([${branches.join()}], `);
                 source.insert(node.getSourceFile(), context.end, ")");
             }
         };
@@ -100,6 +112,14 @@ export class Races {
 
     /** Call it last. A race that is a function's body would otherwise enclose the mark at the start of that body. */
     wrap(): void {
+        for (const [branch, { variable, ofRace }] of this.#branches) {
+            this.source.insert(
+                branch.getSourceFile(),
+                branch.getStart(),
+                `__tandemBranch(${ofRace}, (${variable}) => `,
+            );
+            this.source.insert(branch.getSourceFile(), branch.end, ")");
+        }
         for (const [race, variable] of this.#variables) {
             this.source.insert(race.getSourceFile(), race.getStart(), `__tandemRace((${variable}) => `);
             this.source.insert(race.getSourceFile(), race.end, ")");
@@ -110,9 +130,37 @@ export class Races {
         return this.source.checker.getTypeAtLocation(node);
     }
 
+    #refusePause(pause: TS.Node): never {
+        return this.source.fail(pause, "a race that has a receive in it cannot await. Await this before the race");
+    }
+
+    #mayCallProgram(call: TS.CallExpression | TS.NewExpression): boolean {
+        const called = this.source.checker.getResolvedSignature(call)?.declaration;
+        if (!called || !isOfLanguage(called)) return !this.source.isTandems(called);
+        const isNamedFunction = (node: TS.Node): boolean =>
+            !ts.isFunctionLike(node) && this.#typeOf(node).getCallSignatures().length > 0;
+        return call.arguments?.some(isNamedFunction) ?? false;
+    }
+
+    /** The variable of the outermost call around this one that gives the race a promise. */
+    #branchOf(race: TS.Node, call: TS.Node): string | undefined {
+        let branch: TS.Node | undefined;
+        for (let node = call; node !== race; node = node.parent) {
+            if ((ts.isCallExpression(node) || ts.isNewExpression(node)) && this.#propertyOf(node, "then"))
+                branch = node;
+        }
+        if (!branch || findPause(branch) || ts.isOptionalChain(branch.parent)) return undefined;
+        const variable = this.#branches.get(branch)?.variable ?? `__tandemBranch${this.#branches.size}`;
+        this.#branches.set(branch, { variable, ofRace: this.#variableOf(race) });
+        return variable;
+    }
+
+    #propertyOf(node: TS.Node, name: string): TS.Symbol | undefined {
+        return this.source.checker.getApparentType(this.#typeOf(node).getNonNullableType()).getProperty(name);
+    }
+
     #isFlow(node: TS.Node): boolean {
-        const symbol = ts.isSpreadElement(node) ? undefined : this.#typeOf(node).getSymbol();
-        return symbol?.name === "Flow" && this.source.isTandems(symbol.declarations?.[0]);
+        return !ts.isSpreadElement(node) && this.source.isTandems(this.#propertyOf(node, "receive")?.declarations?.[0]);
     }
 
     #racesAround(inner: TS.Node): TS.Node[] {

@@ -41,12 +41,22 @@ export function runRace(begin: (race: number) => Promise<unknown>): unknown {
     return isInFlow && !replay.isInState ? replay.waits.scopes.race(begin) : begin(wholeHandler);
 }
 
-/** And this around a context that such a race gives to a function, whose receives then end with the race. */
-export function contextInRaces(races: number[], given: typeof flow | undefined): object | undefined {
-    if (!given || replay.isInState) return given;
-    const callers = [...given.callers, ...races];
-    const derived = Object.freeze({ ...given, callers, receive: receiveFor(callers) });
+/** And this around each of its promises that a function of the program makes. */
+export function runBranch(race: number, begin: (branch: number) => unknown): unknown {
+    return race === wholeHandler || replay.isInState ? begin(wholeHandler) : replay.waits.scopes.branch(race, begin);
+}
+
+/** The branches of each context that `contextInBranches` has made. */
+const callersOf = new WeakMap<object, number[]>();
+
+/** And this around a context that a branch gives to a function, whose receives then end if that branch loses. */
+export function contextInBranches(branches: number[], given: object): object {
+    const earlier = given === flow ? [] : callersOf.get(given);
+    if (!earlier || replay.isInState) return given;
+    const callers = [...earlier, ...branches];
+    const derived = Object.freeze({ ...flow, receive: receiveFor(callers) });
     host.markAsScratch(derived);
+    callersOf.set(derived, callers);
     return derived;
 }
 
@@ -100,7 +110,6 @@ export const flow = Object.freeze({
         }),
 
     receive: receiveFor([]),
-    callers: [] as number[],
 
     sleep: (ms: number, options?: WaitOptions): unknown => sleep(host.after, ms, options),
     sleepUntil: (time: number | Date, options?: WaitOptions): unknown => sleep(host.at, time, options),

@@ -1,7 +1,7 @@
 // What a program gets when it imports "tandem". This runs in the engine, before the program's own files.
 import { hashConstants, offerConstants } from "./constants.js";
 import { context, type TableHandle } from "./context.js";
-import { contextInRaces, flow, isInFlow, runRace } from "./flow.js";
+import { contextInBranches, flow, isInFlow, runBranch, runRace } from "./flow.js";
 import { Flows } from "./flows.js";
 import { host, type Outline, type TypeMark } from "./host.js";
 import { AbortController, AbortSignal } from "./signals.js";
@@ -43,7 +43,8 @@ Object.assign(globalThis, {
     console: { log, info: log, warn: log, error: log, debug: log },
     ...{ AbortController, AbortSignal },
     __tandemRace: runRace,
-    __tandemInRaces: contextInRaces,
+    __tandemBranch: runBranch,
+    __tandemInBranches: contextInBranches,
     __tandemKeep: keepVariables,
     __tandemConstants: offerConstants,
 });

@@ -1,15 +1,15 @@
 // A receive that nothing awaits would swallow a message. So each ends with its scopes: the handler, the races that it is
-// written in, and those that called its function.
+// written in, and the branches of races that called its function. A branch ends only if it loses its race.
 import { addOnce, needsScopes } from "./journal.js";
 import type { Replay } from "./replay.js";
 
-/** Races have the numbers after it. compiler/waits.ts has it too. */
+/** Races and branches have the numbers after it. compiler/waits.ts has it too. */
 export const wholeHandler = 0;
 
 export interface Place {
     /** The races that the receive is written in. `wholeHandler` is among them if a race takes it from a variable. */
     races: number[];
-    /** The races that have given its function the context. */
+    /** The branches that have given its function the context. */
     callers: number[];
 }
 
@@ -22,7 +22,9 @@ interface Member {
 export class Scopes {
     /** The receives of each that has not ended. */
     readonly #members = new Map<number, Member[]>([[wholeHandler, []]]);
-    /** The races whose arguments are being worked out. */
+    /** By race, the branches whose promises have not settled. */
+    readonly #pending = new Map<number, Set<number>>();
+    /** The branches that are being called. */
     readonly #calling: number[] = [];
     #latest = wholeHandler;
     /** The last that began before a cancellation. */
@@ -48,7 +50,7 @@ export class Scopes {
         const race = ++this.#latest;
         const end = (): void => this.end(race);
         this.#members.set(race, []);
-        this.#calling.push(race);
+        this.#pending.set(race, new Set());
         try {
             const promise = begin(race);
             promise.then(end, end);
@@ -56,6 +58,21 @@ export class Scopes {
         } catch (error) {
             this.end(race, /*hasThrown=*/ true);
             throw error;
+        }
+    }
+
+    /** `begin` makes one of the race's promises, by calling the program's functions. What the winner has made goes on. */
+    branch(race: number, begin: (branch: number) => unknown): unknown {
+        const branch = ++this.#latest;
+        const release = (): void => void this.#pending.get(race)?.delete(branch);
+        this.#members.set(branch, []);
+        this.#pending.get(race)?.add(branch);
+        this.#calling.push(branch);
+        try {
+            const promise = begin(branch);
+            if (promise instanceof Promise) promise.then(release, release);
+            else release();
+            return promise;
         } finally {
             this.#calling.pop();
         }
@@ -67,6 +84,8 @@ export class Scopes {
             if (this.replay.waits.isOpen(call) && isBound()) this.endReceive(call);
         }
         this.#members.delete(scope);
+        for (const loser of this.#pending.get(scope) ?? []) this.end(loser);
+        this.#pending.delete(scope);
     }
 
     /** Undefined if a scope of the receive has already ended. Otherwise call the result once the receive has begun. */
