@@ -15,6 +15,7 @@
 | After a deploy or a rollback, a receive lost its turn to later ones. A model testing upgrades found it before any release had it | A module of 0.7.0 writes a time, and later ones wrote the number of a timer in its place | A journal has both, and the numbers count only between two that have them. We first told them apart by their size, but a process's numbers begin at a random one |
 
 A model that tested these fixes found that the first cure for functions bound the winner too. A session that `connect(ctx)` had returned from a race could never receive again. So each promise that a race gets from the program's functions is now a *branch*, and only one that is still pending when the race ends loses its receives.
+A function that was aborted after its race could not receive in its `finally`, so a branch in which a signal has ended a wait is now spared, as after a cancellation.
 It also found a context of a generic type unbound, and a race with an `await` passed over in silence. The build now refuses that race if it plainly calls a function that receives.
 
 ## The hand-over

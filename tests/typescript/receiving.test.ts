@@ -181,6 +181,22 @@ await describe("a function that a race has called", { concurrency: 3 }, () => {
         await assert.rejects(buildPoll(body("receive<Yes>(1)")), /Await this before the race/);
     });
 
+    for (const wait of ["receive<No>(Infinity, stop)", "sleep(1e9, stop)"]) {
+        test(`can receive while it cleans up after the abort of its ${wait}`, async () => {
+            const cluster = await startPoll(`const stop = new AbortController();
+                let cleaned = () => {};
+                const work = async (own: Flow<Poll>) => {
+                    await own.sleep(1);
+                    try { await own.${wait}; } finally { note(await own.receive<Yes>(5000)); cleaned(); }
+                };
+                await Promise.race([work(ctx), ctx.sleep(100)]);
+                stop.abort();
+                await new Promise<void>((resolve) => (cleaned = resolve));`);
+            await cluster.submit("poll/1", "Yes", { by: "a" });
+            assert.deepEqual(await closePoll(cluster), ["a"]);
+        });
+    }
+
     test("hears of its signal's abort after the race", async () => {
         const cluster = await startPoll(`const stop = new AbortController();
             const vote = (own: Flow<Poll>) => own.receive<Yes>(Infinity, stop).catch(() => note({ by: "aborted" }));

@@ -28,14 +28,6 @@ function sleep(set: typeof host.after, when: number | Date, options: WaitOptions
     });
 }
 
-const receiveFor =
-    (callers: number[]) =>
-    (type: TypeMark, races: number[], ms: number, options?: WaitOptions): unknown =>
-        replay.waits.begin({
-            ...{ what: `receive ${replay.nameOf(type)}`, result: type, place: { races, callers } },
-            ...{ begin: timer(host.after, ms), signal: signalIn(options) },
-        });
-
 /** The compiler puts this around each race that may have a receive in it. */
 export function runRace(begin: (race: number) => Promise<unknown>): unknown {
     return isInFlow && !replay.isInState ? replay.waits.scopes.race(begin) : begin(wholeHandler);
@@ -54,7 +46,13 @@ export function contextInBranches(branches: number[], given: object): object {
     const earlier = given === flow ? [] : callersOf.get(given);
     if (!earlier || replay.isInState) return given;
     const callers = [...earlier, ...branches];
-    const derived = Object.freeze({ ...flow, receive: receiveFor(callers) });
+    const waits = (["ask", "receive", "sleep", "sleepUntil"] as const).map((name) => {
+        const wait = (...values: unknown[]): unknown =>
+            replay.waits.scopes.within(callers, () => Reflect.apply(flow[name], undefined, values));
+        host.markAsScratch(wait);
+        return [name, wait] as const;
+    });
+    const derived = Object.freeze({ ...flow, ...Object.fromEntries(waits) });
     host.markAsScratch(derived);
     callersOf.set(derived, callers);
     return derived;
@@ -109,7 +107,11 @@ export const flow = Object.freeze({
             signal: signalIn(options),
         }),
 
-    receive: receiveFor([]),
+    receive: (type: TypeMark, races: number[], ms: number, options?: WaitOptions): unknown =>
+        replay.waits.begin({
+            ...{ what: `receive ${replay.nameOf(type)}`, result: type, races },
+            ...{ begin: timer(host.after, ms), signal: signalIn(options) },
+        }),
 
     sleep: (ms: number, options?: WaitOptions): unknown => sleep(host.after, ms, options),
     sleepUntil: (time: number | Date, options?: WaitOptions): unknown => sleep(host.at, time, options),

@@ -6,13 +6,6 @@ import type { Replay } from "./replay.js";
 /** Races and branches have the numbers after it. compiler/waits.ts has it too. */
 export const wholeHandler = 0;
 
-export interface Place {
-    /** The races that the receive is written in. `wholeHandler` is among them if a race takes it from a variable. */
-    races: number[];
-    /** The branches that have given its function the context. */
-    callers: number[];
-}
-
 interface Member {
     call: number;
     /** Whether this scope ends it. The reason for a function is in `#hasAllRules`. */
@@ -24,8 +17,10 @@ export class Scopes {
     readonly #members = new Map<number, Member[]>([[wholeHandler, []]]);
     /** By race, the branches whose promises have not settled. */
     readonly #pending = new Map<number, Set<number>>();
-    /** The branches that are being called. */
-    readonly #calling: number[] = [];
+    /** The branches whose code is running. */
+    #calling: number[] = [];
+    /** Those in which a signal has ended a wait. What they receive afterwards is part of their cleaning up. */
+    readonly #aborted = new Set<number>();
     #latest = wholeHandler;
     /** The last that began before a cancellation. */
     #lastCancelled: number | undefined;
@@ -67,15 +62,27 @@ export class Scopes {
         const release = (): void => void this.#pending.get(race)?.delete(branch);
         this.#members.set(branch, []);
         this.#pending.get(race)?.add(branch);
-        this.#calling.push(branch);
+        const promise = this.within([branch], () => begin(branch));
+        if (promise instanceof Promise) promise.then(release, release);
+        else release();
+        return promise;
+    }
+
+    /** The waits that `run` begins belong to these branches. */
+    within(branches: number[], run: () => unknown): unknown {
+        const outer = this.#calling;
+        this.#calling = [...outer, ...branches];
         try {
-            const promise = begin(branch);
-            if (promise instanceof Promise) promise.then(release, release);
-            else release();
-            return promise;
+            return run();
         } finally {
-            this.#calling.pop();
+            this.#calling = outer;
         }
+    }
+
+    /** Call this as a wait with a signal begins, and the result if that signal ends it. */
+    watchForAbort(): () => void {
+        const branches = this.#calling;
+        return () => branches.forEach((branch) => this.#aborted.add(branch));
     }
 
     end(scope: number, hasThrown = false): void {
@@ -88,11 +95,14 @@ export class Scopes {
         this.#pending.delete(scope);
     }
 
-    /** Undefined if a scope of the receive has already ended. Otherwise call the result once the receive has begun. */
-    admit({ races, callers }: Place, hasSignal: boolean): ((call: number) => void) | undefined {
+    /**
+     * Undefined if a scope of the receive has already ended. Otherwise call the result once the receive has begun.
+     * It is written in `races`, and `wholeHandler` is among those if a race takes it from a variable.
+     */
+    admit(races: number[], hasSignal: boolean): ((call: number) => void) | undefined {
         const own = [wholeHandler, ...races];
         // A function that takes a signal expects to hear of its end.
-        const scopes = hasSignal ? own : [...own, ...callers, ...this.#calling];
+        const scopes = hasSignal ? own : [...own, ...this.#calling.filter((branch) => !this.#aborted.has(branch))];
         const lastCancelled = this.#lastCancelled ?? -1;
         const isBoundTo = (scope: number) => (): boolean => {
             const isSpared = scope <= lastCancelled && !races.includes(wholeHandler);

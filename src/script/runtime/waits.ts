@@ -3,7 +3,7 @@ import { host, type Digest, type TypeMark } from "./host.js";
 import { addOnce, needsSharing, type Call, type Failure, type Result } from "./journal.js";
 import { KeptMessages } from "./kept_messages.js";
 import type { Replay } from "./replay.js";
-import { Scopes, type Place } from "./scopes.js";
+import { Scopes } from "./scopes.js";
 import type { AbortSignal } from "./signals.js";
 
 export class AskError extends Error {
@@ -42,8 +42,8 @@ export interface Wait {
     begin: (awaited: Awaited) => number;
     given?: () => Digest;
     signal: AbortSignal | undefined;
-    /** Of a receive. */
-    place?: Place;
+    /** Of a receive: the races that it is written in. */
+    races?: number[];
 }
 
 /** `Promise.any` wraps the errors of its promises. */
@@ -101,11 +101,15 @@ export class Waits {
 
     begin(wait: Wait): Promise<unknown> {
         const { replay } = this;
-        const { what, result: type, signal, place } = wait;
+        const { what, result: type, signal, races } = wait;
         if (replay.isInState) host.fail("the function that is given to ctx.state cannot wait");
-        const joinScopes = place && this.scopes.admit(place, signal !== undefined);
-        if (place && !joinScopes) return new Promise(() => undefined);
-        if (signal?.aborted) return Promise.reject(this.#aborted(what, signal, false));
+        const joinScopes = races && this.scopes.admit(races, signal !== undefined);
+        if (races && !joinScopes) return new Promise(() => undefined);
+        const noteAbort = signal && this.scopes.watchForAbort();
+        if (signal?.aborted) {
+            noteAbort?.();
+            return Promise.reject(this.#aborted(what, signal, false));
+        }
         const number = replay.callsMade;
         const { keptAt } = replay.once(what, (made) => this.#make(wait, made, number), wait.given);
         joinScopes?.(number);
@@ -117,6 +121,7 @@ export class Waits {
             const abort = (): void => {
                 if (replay.isInState) host.fail("the function that is given to ctx.state cannot abort a wait");
                 if (!this.#open.delete(number)) return;
+                noteAbort?.();
                 const ending = replay.once(`abort of ${what}`, (made) => (made.value = this.#end(number)));
                 reject(this.#aborted(what, signal, ending.value === true));
             };
@@ -162,9 +167,9 @@ export class Waits {
         });
     }
 
-    #make({ result: type, begin, place }: Wait, call: Call, number: number): void {
+    #make({ result: type, begin, races }: Wait, call: Call, number: number): void {
         const { replay } = this;
-        const received = place && type;
+        const received = races && type;
         if (received !== undefined && !replay.handler.receives.includes(received))
             host.fail(`its class does not accept ${replay.nameOf(received)}. Receive it on a Flow of that class`);
         call.timer = begin({ flow: replay.id, call: number });
