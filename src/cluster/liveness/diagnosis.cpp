@@ -92,7 +92,13 @@ bool Diagnosis::has_reported_lately(const Witness& witness, Instant now) const {
 void Diagnosis::interrupt_probation(Witness& witness, Instant now) const {
     const Instant missed_many = roster_.self() < witnesses_.size() ? witnesses_[roster_.self()].missed_many : long_ago;
     const bool is_common = now - std::max({calm_since_, most_stalled_at_, missed_many}) < stalls_remembered;
-    witness.well_before = is_common ? witness.well_for() : Duration{};
+    if (now - witness.forfeited_at >= stalls_remembered) {
+        witness.forfeited = {};
+        witness.forfeited_at = now;
+    }
+    witness.forfeited += witness.well_for();
+    witness.well_before = is_common ? std::exchange(witness.forfeited, {}) : Duration{};
+    if (is_common) witness.forfeited_at = long_ago;
     witness.well_since = far_ahead;
 }
 

@@ -56,6 +56,8 @@ private:
         Instant received = long_ago;
         Instant well_since = far_ahead;
         Duration well_before{};  // In earlier spells, which ended only because every box had trouble.
+        Duration forfeited{};    // It gets that back if the others' trouble shows a moment later.
+        Instant forfeited_at = long_ago;
         Instant was_ready = long_ago;
         Instant failed_trial = long_ago;
         Instant seemed_lossy = long_ago;  // Several of its links were late, and at most one was cut.
@@ -80,7 +82,7 @@ private:
         [[nodiscard]] Duration well_for() const { return well_before + (std::max(received, well_since) - well_since); }
         void begin_probation() {
             well_since = far_ahead;
-            well_before = {};
+            well_before = forfeited = {};
         }
     };
 
