@@ -19,6 +19,7 @@
 - **Fix.** A writer sets a position in the cluster before it writes, and clears it after a stop in good order. If the mark is set, the group is gone and records wait, the bridge stops until it is given `--accept-repeats`.
 - **Not chosen.** A flag for the first start would break every existing command line, and would stay in the service's file for good. The topic itself cannot tell, since it expires as the group does.
 - **A wrong guess.** That a note which was just committed can always be read. librdkafka's mock keeps none, and a bridge on it stopped at its first restart. So the mark is set only once the note has been read back.
+- **A second one.** That a cluster which gives records also raises positions. A model testing the fix found the bridge waiting for the release of a held cluster. It now gives the mark 3 s, writes, and tries again every 30 s (`KafkaWriters.OfAHeldCluster*`).
 - **Cost.** One position for each part, and two requests at each start.
 - **Open.** A token that is limited to a consumer may not use positions. The mark is of one part, so it is missed if the number of parts changes during the same 7 days.
 

@@ -332,6 +332,17 @@ TEST_F(KafkaWriters, OfARestoredClusterGoOnFromThoseOfTheOneThatWasBackedUp) {
     expect_each_once_in_order(5, 3);
 }
 
+TEST_F(KafkaWriters, OfAHeldClusterWriteItsRecords) {
+    const TempFolder backup;
+    give_orders(cluster, 5);
+    run(cluster, {"backup", "--to", backup / "b"});
+    TestCluster restored({.module = PLANT, .boxes = 3});
+    run(restored, {"restore", "--from", backup / "b"});
+    const auto bridge = start_at(restored);
+    expect_each_once_in_order(5, 1);
+    stop(*bridge);
+}
+
 // The restored cluster knows neither the branch of the last note, nor its parent.
 TEST_F(KafkaWriters, OfAClusterThatIsRestoredToBeforeTwoBlackoutsMarkTheirRepeatsAndMoveNoKey) {
     const TempFolder backup;

@@ -120,12 +120,11 @@ public:
     // Throws KafkaError, or Stopped if Kafka takes too long over the last commit.
     void run() {
         if (!options_.registry.url.empty()) avro_.emplace(options_, kafka_waits_);
-        WritingMark mark(progress_.own_name(), kafka_waits_);
-        take_over(mark.was_set());
-        if (progress_.has_own_note()) mark.set();  // A mock of Kafka keeps none, and so forgets none.
+        take_over();
+        mark_writing();
         try {
             write_until_stopped();
-            if (is_interrupted()) mark.clear();
+            if (is_interrupted()) mark_.clear();
         } catch (const rest::LeftBehind&) {
             commit();  // A successor fences before it acknowledges. If this succeeds, the other reader is no bridge.
             throw;
@@ -147,6 +146,7 @@ private:
             const bool is_full = batching_.bytes_in_transaction >= batching_.transactions.most_bytes();
             if (is_full || (!event && is_due)) commit();
             if (steady_now() >= next_acknowledgement_) acknowledge();
+            if (!has_news()) mark_writing();
         }
         if (has_news()) commit();
         if (acknowledging_.valid()) acknowledging_.get();
@@ -170,9 +170,9 @@ private:
                         progress_.own_name(), options_.topic));
     }
 
-    void take_over(bool follows_a_writer) {
+    void take_over() {
         note_ = progress_.read_own_note();
-        if (follows_a_writer && !note_.exists) require_nothing_to_repeat();
+        if (mark_.was_set() && !note_.exists) require_nothing_to_repeat();
         // Of two bridges whose parts overlap, at least one then finds the other's group.
         commit();
         progress_.read_notes([&](const std::string& name) {
@@ -261,6 +261,11 @@ private:
             batching_.transactions.note_commit(bytes, committed_at_ - began_at_);
     }
 
+    // A mock of Kafka keeps no note, and so forgets none.
+    void mark_writing() {
+        if (progress_.has_own_note()) mark_.try_to_set();
+    }
+
     // In the background, and one at a time.
     void acknowledge() {
         if (acknowledging_.valid() && acknowledging_.wait_for(0s) == std::future_status::ready) acknowledging_.get();
@@ -281,6 +286,7 @@ private:
     std::string source_ = options_.part.empty() ? options_.consumer : options_.consumer + " " + options_.part;
     PatientClient kafka_waits_{options_.cluster, 0, after_grace(time_to_settle, is_interrupted)};
     PatientClient acknowledger_{options_.cluster, 0, after_grace(time_to_settle, is_interrupted)};
+    WritingMark mark_{options_.cluster, progress_.own_name(), kafka_waits_};
     FencedWriter writer_{with_batch_size(), options_.topic, progress_.own_name(), kafka_waits_};
     std::optional<AvroValues> avro_;
     Note note_;

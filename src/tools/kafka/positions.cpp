@@ -37,13 +37,6 @@ PositionRead position_in(rest::Response response) {
             body.contains("furthest") ? body.at("furthest").to_number<std::uint64_t>() : 0};
 }
 
-rest::Request raising(std::string_view producer, std::uint64_t from, std::uint64_t to, const std::string& timeline) {
-    return {"PUT",
-            position_path(producer),
-            fmt::format(R"({{"from":{},"to":{}}})", from, to),
-            {{"Tandem-Timeline", timeline}}};
-}
-
 // Of the bridges with a default name, whose producers begin with `start`. Empty if the token may not list them.
 std::string find_other_default_name(const InOptions& options, std::string_view start, PatientClient& client) {
     const rest::Response listing = client.call({.target = "/v1/producers"});
@@ -92,6 +85,13 @@ std::uint64_t read_highest(PatientClient& client, std::string_view producer) {
     return read_position_and_timeline(client, producer).highest;
 }
 
+rest::Request raising(std::string_view producer, std::uint64_t from, std::uint64_t to, const std::string& timeline) {
+    return {"PUT",
+            position_path(producer),
+            fmt::format(R"({{"from":{},"to":{}}})", from, to),
+            {{"Tandem-Timeline", timeline}}};
+}
+
 void raise_position(PatientClient& client, std::string_view producer, std::uint64_t from, std::uint64_t to,
                     const std::string& timeline) {
     const rest::Response response = client.call(raising(producer, from, to, timeline));
@@ -102,11 +102,6 @@ void raise_position(PatientClient& client, std::string_view producer, std::uint6
 std::uint64_t read_highest_if_allowed(PatientClient& client, std::string_view producer) {
     rest::Response response = client.call({.target = position_path(producer)});
     return response.ok() ? position_in(std::move(response)).highest : 0;
-}
-
-schema::Problem raise_if_allowed(PatientClient& client, std::string_view producer, std::uint64_t to) {
-    const rest::Response response = client.call(raising(producer, 0, to, ""));
-    return response.ok() ? std::nullopt : schema::Problem(response.problem());
 }
 
 // The position of kafka:TOPIC:TYPE is a hash of the first reader's name. A bridge of 0.7.0 has left none.
@@ -130,7 +125,7 @@ void require_first_reader_or_name(const InOptions& options, PatientClient& clien
                             options.name));
         }
     }
-    if (first == 0) std::ignore = raise_if_allowed(client, mark, own);
+    if (first == 0) client.call(raising(mark, 0, own));  // It may be denied.
 }
 
 void begin_name(const InOptions& options, PatientClient& client, const std::function<std::vector<Offsets>()>& look_up) {

@@ -24,13 +24,14 @@ struct PositionRead {
 PositionRead read_position_and_timeline(PatientClient& client, std::string_view producer);
 // For what the bridge has noted of itself, which stays true though a shard has lost it.
 std::uint64_t read_highest(PatientClient& client, std::string_view producer);
+rest::Request raising(std::string_view producer, std::uint64_t from, std::uint64_t to,
+                      const std::string& timeline = {});
 // Throws WentBack if it is below `from`, or the cluster has left the timeline.
 void raise_position(PatientClient& client, std::string_view producer, std::uint64_t from, std::uint64_t to,
                     const std::string& timeline = {});
 
 // For notes that only guard against mistakes, so that a narrow token does without them. It then reads 0.
 std::uint64_t read_highest_if_allowed(PatientClient& client, std::string_view producer);
-[[nodiscard]] schema::Problem raise_if_allowed(PatientClient& client, std::string_view producer, std::uint64_t to);
 
 // The default name has --to in it, so a change of that would start a new name at the oldest record. This throws
 // std::runtime_error for a new default name if another has given the topic to the same type of process.
