@@ -1,5 +1,6 @@
 """The historian's two tables. Each step is one statement that relies on nothing in its session, as a pooler needs."""
 import json
+import os
 import re
 from collections import Counter
 from contextlib import suppress
@@ -7,7 +8,7 @@ from typing import Any, NamedTuple
 
 import psycopg
 from psycopg import errors, sql
-from psycopg.conninfo import conninfo_to_dict
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 import tandem
 
@@ -46,7 +47,7 @@ WRITE = """
 # Every role sees that a sender is connected, and how far a slot is. Only some see how far one with no slot is, and
 # whether it replays the log. A backup, an archiver or a logical subscriber never becomes the primary. A sender that has
 # yet to show what it is holds records back, but is not missed when it goes.
-PROGRESS = """
+SENDERS = """
     WITH senders AS (
         SELECT flush_lsn, restart_lsn, coalesce(NOT temporary, false) AS has_lasting_slot, pid,
                pid IS NULL OR state IS NULL OR replay_lsn IS NOT NULL AS has_shown,
@@ -55,11 +56,12 @@ PROGRESS = """
         FROM pg_stat_replication
         FULL JOIN (SELECT * FROM pg_replication_slots WHERE slot_type = 'physical') AS slots ON active_pid = pid
         WHERE NOT (pid IS NULL AND temporary))
-    SELECT (SELECT id FROM {positions} WHERE consumer = %(consumer)s), pg_current_wal_flush_lsn() - '0/0',
-           ARRAY(SELECT coalesce(flush_lsn, restart_lsn, '0/0') - '0/0' FROM senders WHERE NOT copies),
+    SELECT ARRAY(SELECT coalesce(flush_lsn, restart_lsn, '0/0') - '0/0' FROM senders WHERE NOT copies),
            ARRAY(SELECT 'any' FROM senders WHERE has_shown AND NOT copies OR has_lasting_slot
                  UNION ALL SELECT 'connected' FROM senders WHERE has_shown AND NOT copies AND pid IS NOT NULL
                  UNION ALL SELECT pid::text FROM senders WHERE has_shown AND NOT copies AND NOT has_lasting_slot)"""
+PROGRESS = SENDERS + """,
+           (SELECT id FROM {positions} WHERE consumer = %(consumer)s), pg_current_wal_flush_lsn() - '0/0'"""
 # The names that such programs give themselves, which every role sees.
 COPIERS = ["pg_basebackup", "pg_receivewal", "barman_streaming_backup", "barman_receive_wal"]
 
@@ -80,6 +82,16 @@ class Progress(NamedTuple):
 def connect(conninfo: str, encoding: str) -> psycopg.Connection[Any]:
     settings: dict[str, Any] = {**DEFAULTS, **conninfo_to_dict(conninfo), "client_encoding": encoding}
     return psycopg.connect(autocommit=True, prepare_threshold=None, **settings)
+
+
+def each_host_of(conninfo: str) -> list[str]:
+    """A connection string for each of its hosts, which takes a standby too."""
+    given = conninfo_to_dict(conninfo)
+    lists = {name: str(value).split(",") for name in ("host", "hostaddr", "port")
+             if (value := given.get(name) or os.environ.get("PG" + name.upper()))}
+    hosts: list[dict[str, Any]] = [{name: values[place % len(values)] for name, values in lists.items()}
+                                   for place in range(max(map(len, lists.values()), default=1))]
+    return list(dict.fromkeys(make_conninfo(conninfo, target_session_attrs="any", **host) for host in hosts))
 
 
 class Database:
@@ -114,10 +126,16 @@ class Database:
 
     def progress(self) -> Progress:
         try:
-            [(position, written, standbys, counts)] = self._run(PROGRESS, copiers=COPIERS)
+            [(standbys, counts, position, written)] = self._run(PROGRESS, copiers=COPIERS)
         except (errors.InsufficientPrivilege, psycopg.NotSupportedError):
             return Progress(self.position(), 1, [0], Counter(any=1))  # There may be a standby.
         return Progress(position, int(written), [int(each) for each in standbys], Counter(counts))
+
+    def followers_of_a_standby(self) -> tuple[list[int], Counter[str]]:
+        """The last two fields of a Progress. Both are empty if this is the primary."""
+        for standbys, counts in self._run(SENDERS + " WHERE pg_is_in_recovery()", copiers=COPIERS):
+            return [int(each) for each in standbys], Counter(counts)
+        return [], Counter()
 
     def write(self, after: str | None, records: list[tandem.ConsumedRecord], last: str) -> bool:
         """Adds the records, and moves the position to `last`. False, with no change, if that was not at `after`."""

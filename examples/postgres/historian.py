@@ -14,6 +14,7 @@ from http import HTTPStatus
 import psycopg
 
 import tandem
+from cascades import Cascades
 from database import Database
 from standbys import Standbys
 
@@ -27,6 +28,7 @@ class Historian:
         self.options = options
         self.cluster = tandem.Client(options.cluster, patience=math.inf)
         self.standbys = Standbys(options.standby_wait, self.has_room)
+        self.cascades = Cascades(options.database)
         self.batch = LARGEST_BATCH
         self.accepts_gap: bool = options.accept_gap
         self.has_consumer = False
@@ -112,7 +114,7 @@ class Historian:
 
     def acknowledge(self, database: Database, consumer: tandem.Consumer) -> None:
         try:
-            if position := self.standbys.safe_position(database.progress()):
+            if position := self.standbys.safe_position(self.cascades.add_to(database.progress())):
                 consumer.ack(position)
         except tandem.TandemError as error:
             if error.status != HTTPStatus.CONFLICT:  # It is of another history, so the stream begins with a reset.

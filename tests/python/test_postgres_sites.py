@@ -80,6 +80,20 @@ class Sites(HistorianTest):
             self.start_server(self.copy_database("--write-recovery-conf"), SECOND_PORT - 1).wait_for("streaming")
         self.fail_over_to_a_standby_that_was_away(start_another)
 
+    def test_waits_for_a_standby_that_follows_another(self) -> None:
+        near = self.start_server(self.copy_database("--write-recovery-conf"), SECOND_PORT)
+        near.wait_for("started streaming")
+        query("SELECT pg_create_physical_replication_slot('far', true)", SECOND)
+        self.start_historian(database=f"{DATABASE} host=127.0.0.1,127.0.0.1 port={SERVER_PORT},{SECOND_PORT}") \
+            .wait_for("writing from")
+        for count in range(1, 6):
+            self.add(1)
+            self.has_each_once(count)
+            eventually(lambda: rows(SECOND) == count)
+        self.assertEqual(self.backlog(), 5)
+        query("SELECT pg_replication_slot_advance('far', pg_last_wal_replay_lsn())", SECOND)
+        eventually(lambda: self.backlog() < 5)
+
     def fail_over_to_a_standby_that_was_away(self, meanwhile: Callable[[], None]) -> None:
         copy = self.copy_database("--write-recovery-conf")
         standby = self.start_server(copy, SECOND_PORT)
