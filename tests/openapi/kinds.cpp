@@ -26,8 +26,9 @@ struct Plain {
     std::optional<std::int16_t> maybe;
     std::pair<std::int8_t, std::string> both;
     Tree tree;
+    std::vector<std::int8_t> all{1, 2, 3};
 };
-TANDEM_FIELDS(Plain, flag, tiny, count, mode, text, fixed, ids, by_name, maybe, both, tree)
+TANDEM_FIELDS(Plain, flag, tiny, count, mode, text, fixed, ids, by_name, maybe, both, tree, all)
 
 // JSON Schema allows values here that the cluster refuses, such as a day that no calendar has.
 struct Narrow {

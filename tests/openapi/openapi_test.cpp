@@ -65,6 +65,8 @@ TEST(Description, HasTheRunningModulesTypes) {
     EXPECT_EQ(plain.at("tiny"), json::parse(R"({"type":"integer","format":"int32","minimum":-128,"maximum":127})"));
     EXPECT_EQ(resolve(description, plain.at("mode")).at("enum"), json::parse("[0,1,7]"));
     EXPECT_EQ(resolve(description, plain.at("tree")).at_pointer("/properties/children/items"), plain.at("tree"));
+    EXPECT_EQ(plain.at("ids").at("type"), "array");
+    EXPECT_EQ(plain.at("all").at_pointer("/anyOf/1/type"), "null") << "a generated client would send it empty";
     EXPECT_EQ(body_of("/v1/tables/supply", "put").at_pointer("/properties/volts/format"), "float");
 }
 

@@ -26,6 +26,10 @@ json::object of_integer(const schema::Type& type) {
     return integer;
 }
 
+json::object or_null(json::object value) {
+    return {{"anyOf", json::array{std::move(value), json::object{{"type", "null"}}}}};
+}
+
 json::object of_enum(const schema::Enum& named, const schema::Type& type) {
     json::object integer = of_integer(type);
     json::array numbers;
@@ -55,7 +59,7 @@ json::object JsonSchemas::of(schema::TypeId id) {
         case Kind::text:
             return {{"type", "string"}};
         case Kind::optional:
-            return {{"anyOf", json::array{of(type.parts[0].type), json::object{{"type", "null"}}}}};
+            return or_null(of(type.parts[0].type));
         case Kind::tuple:
             return of_tuple(type);
         case Kind::structure:
@@ -84,11 +88,17 @@ json::object JsonSchemas::reference_to(schema::TypeId id, std::string name) {
     return {{"$ref", "#/components/schemas/" + names_[id]}};
 }
 
-// No field is required, since one that an input leaves out takes its default.
+// No field is required, since one that an input leaves out takes its default. Generators fill an unset collection with
+// an empty one, and send that, unless it may be null. So it is called nullable wherever that would change its value.
 json::object JsonSchemas::of_struct(const schema::Type& type) {
     json::object fields;
     for (const auto& part : type.parts) {
-        if (!schema::is_notes(module_, part)) fields[part.name] = of(part.type);
+        if (schema::is_notes(module_, part)) continue;
+        json::object field = of(part.type);
+        const json::value* const kind = field.if_contains("type");
+        const bool is_collection = (kind != nullptr && *kind == "array") || module_.type(part.type).kind == Kind::map;
+        const bool has_entries = part.initial.find_first_not_of('\0') != std::string::npos;
+        fields[part.name] = is_collection && has_entries ? or_null(std::move(field)) : std::move(field);
     }
     return {{"type", "object"}, {"properties", std::move(fields)}, {"additionalProperties", false}};
 }
