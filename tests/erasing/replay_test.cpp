@@ -1,6 +1,7 @@
 // `tandem replay --at`, which reads the very files that an erasure must reach.
 #include <fmt/chrono.h>
 
+#include <sstream>
 #include <thread>
 
 #include "erasing/fixture.hpp"
@@ -104,6 +105,25 @@ TEST(Journals, LabelAnInputThatIsNotKnownToBeCommitted) {
         if (lane.is_directory()) std::filesystem::remove(lane.path() / "commit-marks");
     }
     EXPECT_THAT(run_tandem(inputs), prints(R"("uncertain":true)"));
+}
+
+TEST(Journals, MarkAnInputThatMayCountAtAnotherTime) {
+    TestCluster cluster({.module = CUSTOMERS, .boxes = 3, .shards = 1});
+    const auto send = [&](const std::string& key) {
+        EXPECT_THAT(cluster.tandem({"send", "customer/1", "Remember", Customers::body_with(key), "--key", key}),
+                    prints());
+    };
+    send("old");
+    const std::string since = ReplayAt::moment();
+    for (const char* key : {"old", "twice", "once", "twice"}) send(key);
+    const auto is_marked =
+        testing::ElementsAre(HasSubstr("sent_before"), HasSubstr("sent_again"), Not(HasSubstr("sent_")));
+    EXPECT_TRUE(eventually([&] {
+        std::istringstream listed(run_tandem({"inputs", "--since", since, "--data", cluster.data(0)}).out);
+        std::vector<std::string> lines;
+        for (std::string line; std::getline(listed, line);) lines.push_back(line);
+        return testing::Value(lines, is_marked);
+    }));
 }
 
 // Each of three boxes has every log from its beginning.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 
 #include "base/hash.hpp"
@@ -32,7 +33,11 @@ public:
             ends_[entry.shard] = std::max(ends_[entry.shard], entry.position);
             if (entry.previous_term != entry.position.term)
                 term_bases_[{entry.shard, entry.position}] = {entry.previous_term, entry.position.index - 1};
-            if (entry.time >= since_) events_.try_emplace({entry.time, entry.shard, entry.position}, entry.events);
+            if (entry.time >= since_) {
+                events_.try_emplace({entry.time, entry.shard, entry.position}, entry.events);
+            } else {
+                for_each_input_in(entry.events, [&](const Logged& logged) { earlier_.insert(logged.identity()); });
+            }
         });
         const MapPtr map = decode_map(read_journaled_map(data));
         if (!map) return;
@@ -56,19 +61,24 @@ public:
             if (commits.covers(first.first, first.second)) commits.add(first.first, base);
         }
         // An input that one primary could not commit may have been sent again to the next, and is listed as of then.
-        std::map<Identity, bool> is_committed;
-        for_each_input(commits, [&](const Logged& logged) { is_committed[logged.identity()] |= logged.is_committed; });
+        std::map<Identity, Copies> copies;
+        std::map<std::string, Identity, std::less<>> latest_to;
         for_each_input(commits, [&](const Logged& logged) {
-            const auto unlisted = is_committed.find(logged.identity());
-            if (unlisted == is_committed.end() || unlisted->second != logged.is_committed) return;
-            is_committed.erase(unlisted);
-            say(line_of(logged));
+            Copies& own = copies[logged.identity()];
+            const Identity before = std::exchange(latest_to[std::string(logged.input.process)], logged.identity());
+            if (own.is_committed && logged.is_committed && before != logged.identity()) own.again_at = logged.time;
+            own.is_committed |= logged.is_committed;
+        });
+        for_each_input(commits, [&](const Logged& logged) {
+            const auto unlisted = copies.find(logged.identity());
+            if (unlisted == copies.end() || unlisted->second.is_committed != logged.is_committed) return;
+            say(line_of(logged, unlisted->second.again_at));
+            copies.erase(unlisted);
         });
     }
 
 private:
-    // A refused input leaves its number or key free for another, so the message counts too.
-    using Identity = std::tuple<std::string, ProducerId, std::uint64_t, std::uint64_t>;
+    using Identity = std::uint64_t;
 
     struct Logged {
         request::Input input;
@@ -76,26 +86,36 @@ private:
         WallTime time;
         bool is_committed = false;
 
-        [[nodiscard]] Identity identity() const {
-            return {std::string(input.process), input.producer, input.seq, hash64(input.message)};
-        }
+        // A refused input leaves its number or key free for another, so the message counts too.
+        [[nodiscard]] Identity identity() const { return hash64(wire::encode(input)); }
     };
 
+    struct Copies {
+        bool is_committed = false;
+        // When the last came, if other inputs to its process came between. It counts there if the first was refused.
+        std::optional<WallTime> again_at;
+    };
+
+    void for_each_input_in(ByteView packed, const std::function<void(Logged)>& visit) {
+        const auto on_request = [&](const event::Request& request) {
+            wire::Reader payload(request.payload);
+            if (payload.varint() != wire::tag_of<request::Any, request::Input>) return;
+            const auto input = payload.get<request::Input>();
+            InputNotes notes;
+            if (!payload.ok() || !notes.read(payload.rest()) || input.message.empty()) return;
+            if (!notes.producer.empty()) producers_.try_emplace(input.producer, notes.producer);
+            visit({input, notes.caller});
+        };
+        wire::for_each_frame<event::Any>(unpack_events(packed, scratch_).value_or(""),
+                                         wire::Overloaded{on_request, [](const auto& /*other*/) {}});
+    }
+
     void for_each_input(const Commits& commits, const std::function<void(const Logged&)>& visit) {
-        Buffer scratch;
         for (const auto& [place, packed] : events_) {
             const bool is_committed = commits.covers(std::get<ShardId>(place), std::get<Position>(place));
-            const auto on_request = [&, time = std::get<WallTime>(place)](const event::Request& request) {
-                wire::Reader payload(request.payload);
-                if (payload.varint() != wire::tag_of<request::Any, request::Input>) return;
-                const auto input = payload.get<request::Input>();
-                InputNotes notes;
-                if (!payload.ok() || !notes.read(payload.rest()) || input.message.empty()) return;
-                if (!notes.producer.empty()) producers_.try_emplace(input.producer, notes.producer);
-                visit({input, notes.caller, time, is_committed});
-            };
-            wire::for_each_frame<event::Any>(unpack_events(packed, scratch).value_or(""),
-                                             wire::Overloaded{on_request, [](const auto& /*other*/) {}});
+            for_each_input_in(packed, [&, time = std::get<WallTime>(place)](const Logged& logged) {
+                visit({logged.input, logged.caller, time, is_committed});
+            });
         }
     }
 
@@ -106,7 +126,7 @@ private:
     };
 
     // A producer's name is logged only with its first input to a process.
-    [[nodiscard]] std::string line_of(const Logged& logged) const {
+    [[nodiscard]] std::string line_of(const Logged& logged, std::optional<WallTime> again_at) const {
         const auto& [input, caller, time, is_committed] = logged;
         std::string line = fmt::format(R"({{"time":"{}","to":{},"message":{})", time_text(time),
                                        json_string(input.process), message_json(input.message));
@@ -114,6 +134,8 @@ private:
         if (is_worth_showing(caller, std::ranges::any_of(modules_, reads_caller)))
             line += R"(,"caller":)" + json_string(caller);
         if (!is_committed) line += R"(,"uncertain":true)";
+        if (earlier_.contains(logged.identity())) line += R"(,"sent_before":true)";
+        if (again_at) line += fmt::format(R"(,"sent_again":"{}")", time_text(*again_at));
         if (input.seq == 0) return line + "}";
         const auto name = producers_.find(input.producer);
         return fmt::format(R"({},"producer":{},"seq":{}}})", line,
@@ -138,6 +160,8 @@ private:
     std::map<std::tuple<WallTime, ShardId, Position>, std::string> events_;
     std::map<std::string, std::shared_ptr<const Module>> modules_;
     std::map<ProducerId, std::string> producers_;
+    boost::unordered_flat_set<Identity> earlier_;  // Of the inputs that were logged before `since_`.
+    Buffer scratch_;
 };
 
 }  // namespace

@@ -10,8 +10,9 @@
 
 namespace tandem {
 
-// Gives `say` a JSON object for each input that was logged from `since` on, in order for each process. It leaves out
-// repeats, and marks those that may never have been committed, but cannot tell which inputs were refused. Returns the
+// Gives `say` a JSON object for each input that was logged from `since` on, in order for each process. It lists each
+// once, and marks those that may never have been committed. It cannot tell which copies were refused, so it also marks
+// an input that was sent before `since` too, or again behind other inputs. Returns the
 // time from which the list is sure to be complete, which is later than `since` if a journal has been trimmed.
 WallTime list_logged_inputs(const std::vector<std::filesystem::path>& data_folders, WallTime since,
                             const std::function<void(std::string_view line)>& say);
