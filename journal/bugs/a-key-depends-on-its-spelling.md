@@ -11,8 +11,10 @@
 
 A shard stores one digest for each key, and that of JSON must stay as it was spelt, so that no deploy changes it. With names alone, a JSON client that sends an enumerator's number would no longer have matched a C++ client. So an input whose type has an enum brings a second digest, spelt the other way by the running module's numbers. Every input with a key also brings the digest of the other side of protocol 12.
 
+**A bug in that fix.** A model testing it sent a debit by its number, and deployed a module that gave the number to `credit`. A credit under that key then passed for the repeat. So nothing is respelt by numbers once a box knows two modules that disagree on one. A repeat that is spelt as the first input was still matches.
+
 **Cost.** The gateway hashes an input with a key twice, and writes it as JSON up to twice more if it has an enum.
 
-**What is left.** A build whose message has a further field sends other values, so its repeat is refused. Leaving out fields that are zero would let `{"a":0}` pass for `{}`, though the field's default may be 5. A call-off that is sent with no key is another input, which no cluster can tell from the program's.
+**What is left.** A build whose message has a further field sends other values, so its repeat is refused. Leaving out fields that are zero would let `{"a":0}` pass for `{}`, though the field's default may be 5. A large floating-point value that a library has marked with a fraction matches what C++ sent earlier, but not the reverse. A call-off that is sent with no key is another input, which no cluster can tell from the program's.
 
 **Tests.** `KeyDigests.*`.

@@ -13,6 +13,7 @@
   - A library keeps an input with a key that it has given up, and sends it again for nobody before the next input to that process. Later inputs wait behind it, so a long outage adds no more. After 12 hours it is dropped, since the cluster may have forgotten the key.
   - A line with a key that the gateway denies holds back later lines, as an invalid one did.
 - **What failed.** The first version held back every line behind a refused number for good, as behind a key, so that the repeat of a whole batch would be safe too. But a client that sends each batch once then never had its second line applied, with no fault at all.
+  Then each line behind a refusal waited for a round trip, and a model testing the fix found that 200 lines to a process that was not running ended as `unknown`. So a shard notes how far a batch's refusals go, and refuses the next line at once if it cannot start its process either.
 - **Still open.** That repeat of a whole batch, with two producers for one process, can still apply the refused line last (`KnownBugRepeatedBatch`). A shard cannot tell it from a new input that is followed by an old one's repeat, or from a rightful second try after a refusal. It would have to keep the refusal under a digest of the whole batch. The libraries never send such a batch.
 - **Not kept** are a full table's refusal, a denial, the answer to an erasure's probe, and anything at a shard with no code, which a restore needs unused. Plain HTTP keeps nothing, since such a client may rightly try again after a 404.
 - **Cost.** A library's user must give a refused input a new key to have it judged again. A line behind another producer's refused line waits for a round trip and 20 ms. A refusal takes the room of a key.

@@ -36,6 +36,20 @@ const Schema& runtimes_schema() {
     return schema;
 }
 
+bool gives_a_number_another_name(const Schema& one, const Schema& other) {
+    for (const schema::Enum& own : one.enums()) {
+        for (const schema::Enum& namesake : other.enums()) {
+            if (namesake.name != own.name) continue;
+            const auto is_displaced = [&](const description::Enumerator& each) {
+                return std::ranges::count(namesake.enumerators, each) == 0 &&
+                       std::ranges::count(namesake.enumerators, each.number, &description::Enumerator::number) != 0;
+            };
+            if (std::ranges::any_of(own.enumerators, is_displaced)) return true;
+        }
+    }
+    return false;
+}
+
 }  // namespace
 
 void Catalog::add_lacking() {
@@ -47,6 +61,7 @@ void Catalog::add_lacking() {
         last_record_json_.clear();
         const Schema& added = *known_.emplace_back(Known{hash, schema::shared_schema(*description)}).schema;
         for (const schema::Message& message : added.messages()) by_fingerprint_[message.fingerprint] = &added;
+        for (const Known& known : known_) has_renumbered_enums_ |= gives_a_number_another_name(*known.schema, added);
         return true;
     });
     choose_running();

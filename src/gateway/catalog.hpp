@@ -34,6 +34,8 @@ public:
     [[nodiscard]] const schema::Schema* current() const { return current_; }
     // The latest that some shard is known to have switched to. Enumerators are shown with its numbers.
     [[nodiscard]] const schema::Schema* running() const { return running_; }
+    // Whether some number has stood for different enumerators in the modules that this box knows.
+    [[nodiscard]] bool has_renumbered_enums() const { return has_renumbered_enums_; }
     [[nodiscard]] const schema::Schema* find(ModuleHash module) const;
     [[nodiscard]] const schema::Schema* schema_of(ByteView message) const {
         return schema_of(schema::fingerprint_in(message));
@@ -98,6 +100,7 @@ private:
     std::uint64_t map_version_ = 0;
     std::uint64_t deploy_began_ = 0;
     answer::Switched latest_switch_;
+    bool has_renumbered_enums_ = false;
     // These five are of the latest input.
     ModuleHash read_by_{};
     input_note::Alternative alternative_;

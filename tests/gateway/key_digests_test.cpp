@@ -95,6 +95,14 @@ TEST_F(KeyDigests, EachClientKnowsTheRepeatOfEveryOther) {
     EXPECT_EQ(cluster.state("tally/a").at("total"), clients.size());
 }
 
+TEST_F(KeyDigests, NoOtherEnumeratorPassesForANumberThatADeployHasGivenIt) {
+    ASSERT_TRUE(takes_json("k", R"({"channel":1,"note":""})"));
+    ASSERT_EQ(cluster.tandem({"deploy", TALLY7_MODULE}).status, 0);
+    EXPECT_FALSE(takes_json("k", R"({"channel":"bank","note":""})"));
+    EXPECT_FALSE(takes_binary("k", second_build::Pay{second_build::Channel::bank}));
+    EXPECT_TRUE(takes_json("k", R"({"channel":1,"note":""})"));
+}
+
 TEST_F(KeyDigests, TextsDifferByBytesThatAreNotUtf8) {
     ASSERT_TRUE(takes_binary("k", first_build::Pay{.note = "a\xfe"}));
     EXPECT_FALSE(takes_binary("k", first_build::Pay{.note = "a\xff"}));

@@ -1,5 +1,6 @@
 // Version 2 counts double and adds a field. Version 3 cannot read the state of either. Version 4 is version 1
-// without a field of Echo. Version 5 tells whoever sends a Say their name. Version 6 counts each Pay.
+// without a field of Echo. Version 5 tells whoever sends a Say their name. Version 6 counts each Pay, and version 7
+// numbers its channels otherwise.
 #include "tally.hpp"
 
 #include <stdexcept>
@@ -19,6 +20,10 @@ TANDEM_FIELDS(Echo, bytes, remark)
 
 #if TALLY_VERSION == 6
 enum class Channel : std::uint8_t { bank, card };
+#elif TALLY_VERSION == 7
+enum class Channel : std::uint8_t { cash, bank, card };
+#endif
+#if TALLY_VERSION >= 6
 struct Pay {
     Channel channel{};
     std::string note;
@@ -54,7 +59,7 @@ struct Tally {
     static void on(tandem::Context& ctx, const Echo& echo) {
         ctx.reply(Line{std::string(echo.bytes, 'x')});
     }
-#if TALLY_VERSION == 6
+#if TALLY_VERSION >= 6
     void on(tandem::Context& /*ctx*/, const Pay& /*pay*/) {
         ++total;
     }
@@ -70,7 +75,7 @@ TANDEM_FIELDS(Tally, total, note)
 #endif
 
 TANDEM_MODULE(types) {
-#if TALLY_VERSION == 6
+#if TALLY_VERSION >= 6
     types.process<Tally, Add, Say, Throw, Echo, Pay>("tally");
 #else
     types.process<Tally, Add, Say, Throw, Echo>("tally");

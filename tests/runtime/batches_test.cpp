@@ -46,6 +46,17 @@ TEST_F(Batches, NoLineIsAppliedBehindARefusedNumberWhichItsGatewayMayRepeat) {
     EXPECT_EQ(rig.state(a).total, 1);
 }
 
+TEST_F(Batches, ARunOfRefusedLinesIsAnsweredAtOnceButNoneBehindALostOne) {
+    const auto report = [&](std::string_view producer, std::uint64_t number) {
+        return rig.ask(request::Input{"job/1", producer_id(producer), 1, encode_message(Report{})}, place(number));
+    };
+    for (const std::uint64_t number : {1U, 2U, 3U})
+        EXPECT_TRUE(is<answer::NotFound>(report(std::to_string(number), number)));
+    EXPECT_TRUE(is<answer::Busy>(report("behind a lost one", 5)));
+    const request::Input start{"job/1", producer_id("office"), 1, encode_message(Script{})};
+    EXPECT_TRUE(is<answer::Busy>(rig.ask(start, place(4))));
+}
+
 TEST_F(BatchesBeforeTheUpgrade, ARefusedLineIsNotAppliedAfterALaterOne) {
     InputNotes refused = place(1);
     refused.outdated = "not yet";

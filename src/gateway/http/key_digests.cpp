@@ -72,6 +72,21 @@ private:
     Buffer json_;
 };
 
+// A stored digest may have a number that stood for another enumerator then.
+bool can_respell_by_numbers(const Services& services) {
+    return !services.catalog.has_renumbered_enums();
+}
+
+// A library adds a fraction to a large floating-point number, which an integer field then refuses.
+bool may_have_marked_number(std::string_view json) {
+    constexpr std::size_t fewest_digits = 8;
+    for (std::size_t point = json.find('.'); point != std::string_view::npos; point = json.find('.', point + 1)) {
+        if (point >= fewest_digits && point - json.find_last_not_of("0123456789", point - 1) > fewest_digits)
+            return true;
+    }
+    return false;
+}
+
 // Shards keep the keys of both sides of the upgrade, and a gateway may hear of it later than another.
 void note(Services& services, InputDigest portable, JsonDigests former, InputDigest respelt, InputNotes& notes) {
     const bool is_portable = services.calls().speaks(since::portable_keys);
@@ -91,10 +106,10 @@ void note_key_digests(Services& services, const Grant& token, std::string_view m
     const std::string holder = holder_of(token);
     const InputDigest portable = digests_of_json(message_name, json, holder).by_value;
     InputDigest respelt = 0;
-    if (type != nullptr && has_enums(*schema, type->type)) {
+    if (type != nullptr && (has_enums(*schema, type->type) || may_have_marked_number(json))) {
         Spellings spellings(*schema, *type, encoded);
         respelt = spellings.exact(holder);
-        if (respelt == portable) respelt = spellings.by_numbers(holder);
+        if (respelt == portable && can_respell_by_numbers(services)) respelt = spellings.by_numbers(holder);
     }
     note(services, portable, digests_of_json(message_name, json, former_holder_of(token)), respelt, notes);
 }
@@ -112,7 +127,8 @@ void note_key_digests(Services& services, const Grant& token, const Schema* sche
             if (!has_enums(*schema, type->type))
                 return note(services, spellings.again(holder), {former, former}, 0, notes);
             return note(services, spellings.exact(holder), {former, former},
-                        spellings.by_numbers(holder, services.catalog.running()), notes);
+                        can_respell_by_numbers(services) ? spellings.by_numbers(holder, services.catalog.running()) : 0,
+                        notes);
         }
     }
     const InputDigest former = digest_from(hash64(message, hash64(former_holder_of(token))));

@@ -109,7 +109,8 @@ private:
 
     // For an input that is no repeat. If there is no objection, its process has a record afterwards.
     std::optional<Objection> judge() {
-        if (line_.must_wait()) return answer::Busy{};
+        if (line_.must_wait()) [[unlikely]]
+            return line_.is_behind_refusal() ? objection_behind_refusal() : answer::Busy{};
         if (notes_.read_by && notes_.read_by != running_module(shard_)) return objection_to_other_module();
         if (!notes_.outdated.empty()) return answer::Refused{notes_.outdated};
         if (auto objection = look_for_room()) return objection;
@@ -140,6 +141,16 @@ private:
         if (!line_.has_missed_its_turn()) return std::nullopt;
         tidy_unless_started();
         return answer::Refused{missed_its_turn};
+    }
+
+    // It cannot be taken yet, so this looks only for the refusals that need no record of its process.
+    [[gnu::noinline]] Objection objection_behind_refusal() {
+        if ((notes_.read_by && notes_.read_by != running_module(shard_)) || shard_.prepared != nullptr)
+            return answer::Busy{};
+        if (!notes_.outdated.empty()) return answer::Refused{notes_.outdated};
+        if (only_uses_number() || finds_it_running() || check_input(turn_, input_)) return answer::Busy{};
+        if (starts_on(turn_, *shard_.type_of(input_.process), input_.message)) return answer::Busy{};
+        return answer::NotFound{};
     }
 
     // False if it must wait at its gateway.

@@ -24,8 +24,10 @@ final class UnseenFailures {
             // `allOf` and its like attach themselves without calling anything here.
             if (getNumberOfDependents() == 0) {
                 add(this, error);
+                completeExceptionally(new Failure(error, this::see));
+            } else {
+                completeExceptionally(error);
             }
-            completeExceptionally(error);
             if (isSeen) {
                 see();
             }
@@ -78,6 +80,25 @@ final class UnseenFailures {
             if (unseen != null) {
                 remove(this);
             }
+        }
+    }
+
+    /** If the future has failed already, `allOf` only wraps its failure, which reads the message. */
+    private static final class Failure extends TandemException {
+        private static final long serialVersionUID = 1;
+        private final transient Runnable onSeen;
+
+        Failure(TandemException error, Runnable onSeen) {
+            super(error.getMessage(), error);
+            this.onSeen = onSeen;
+        }
+
+        @Override
+        public String getMessage() {
+            if (onSeen != null) {
+                onSeen.run();
+            }
+            return super.getMessage();
         }
     }
 

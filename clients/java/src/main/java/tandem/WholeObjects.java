@@ -33,6 +33,7 @@ import java.util.List;
  * Whoever gets the value could not tell any of those from a true one.
  */
 final class WholeObjects {
+    private static final String PREFIX = "^(get|is|set)";
     private static final String NO_UNIT = "a time must be a long in the unit of its field";
 
     private WholeObjects() {}
@@ -59,7 +60,11 @@ final class WholeObjects {
             spareAccessors += hidden.remove(property.getInternalName()) ? 0 : 1;
         }
         for (AnnotatedMethod method : type.getClassInfo().memberMethods()) {
-            spareAccessors += marks.hasIgnoreMarker(method) || Boolean.TRUE.equals(marks.hasAnyGetter(method)) ? 1 : 0;
+            spareAccessors += Boolean.TRUE.equals(marks.hasAnyGetter(method)) ? 1 : 0;
+            if (marks.hasIgnoreMarker(method)) {
+                String name = method.getName();
+                hidden.removeIf(field -> field.equals(name) || field.equalsIgnoreCase(name.replaceFirst(PREFIX, "")));
+            }
         }
         if (hidden.size() > spareAccessors) {
             throw new IllegalArgumentException(type.getBeanClass().getName() + " hides the fields " + hidden

@@ -38,7 +38,12 @@ class JsonTest {
         long total = 250;
     }
 
-    static class Heir extends Hidden {}
+    static class Heir extends Hidden {
+        @JsonIgnore
+        public boolean isValid() {
+            return total > 0;
+        }
+    }
 
     static class Open {
         public float total;

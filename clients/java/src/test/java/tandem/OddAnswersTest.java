@@ -119,8 +119,10 @@ class OddAnswersTest {
         TandemClient client = servedBy(body -> Reply.ok(REFUSED.repeat((int) body.lines().count()))).build();
         var joinedLater = client.sendAsync(add("a/joined", 1));
         client.sendAsync(add("a/handled", 1)).exceptionally(error -> null);
+        var joinedWithOthers = client.sendAsync(add("a/among others", 1));
         client.sendAsync(add("a/dropped", 1));
         client.flush();
+        assertThrows(CompletionException.class, CompletableFuture.allOf(joinedWithOthers)::join);
         assertThrows(CompletionException.class, joinedLater::join);
         assertFails(TandemException.Kind.REFUSED, "1 in all, such as: too late", client::close);
         client.close();
