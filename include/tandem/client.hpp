@@ -96,6 +96,9 @@ struct ClientOptions {
     // A client that polls without a pause, and has many inputs under way, may hold further ones this long to send them
     // together. It holds them for at most a sixth of the time that their answers take. Zero sends in each poll.
     std::chrono::milliseconds longest_hold{8};
+    // With an admin's token, a cluster that is held after a restore saves the inputs, and runs them first at its
+    // release.
+    bool even_if_held = false;
 };
 
 struct SendOptions {

@@ -28,6 +28,7 @@ Boxes::Boxes(const Access& access, const ClientOptions& options, std::string pro
       token_source_(access.token_source),
       producer_(std::move(producer)),
       silence_(options.silence),
+      even_if_held_(options.even_if_held),
       patience_(silence_) {
     for (Target& target : targets_of(access)) {
         order_.push_back(boxes_.size());
@@ -188,7 +189,7 @@ void Boxes::start_attempt(Instant now, Change& change) {
             return;
         }
         Attempt attempt{box, std::make_unique<Connection>(boxes_[box].target, from_client::Hello{token_, producer_},
-                                                          silence_, now)};
+                                                          silence_, now, even_if_held_)};
         attempt.connection->keep_to_history(history_);
         attempt.connection->show_mark(mark_);
         attempt.connection->send();

@@ -74,6 +74,7 @@ private:
     std::function<std::string()> token_source_;
     std::string producer_;
     Duration silence_;
+    bool even_if_held_;
     Patience patience_;
     std::vector<Box> boxes_;
     std::deque<std::size_t> order_;  // The next to try is first. Shuffled, so that a dead box's clients spread out.

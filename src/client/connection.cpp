@@ -6,11 +6,13 @@
 
 namespace tandem::client {
 
-Connection::Connection(const Target& target, const from_client::Hello& hello, Duration usual, Instant now)
+Connection::Connection(const Target& target, const from_client::Hello& hello, Duration usual, Instant now,
+                       bool even_if_held)
     : socket_(target), silence_limit_(std::max<Duration>(20 * usual, std::chrono::seconds(3))), listened_(now) {
     socket_.outgoing().append(client_preamble);
     outbox_.put(hello);
-    outbox_.put(from_client::Unsubscribe{client_knows::more | client_knows::outlook});
+    outbox_.put(from_client::Unsubscribe{client_knows::more | client_knows::outlook |
+                                         (even_if_held ? client_knows::even_if_held : 0)});
 }
 
 void Connection::send() {

@@ -58,7 +58,8 @@ class Connection {
 public:
     // It fails by itself only after 3 s of silence, or twenty times the `usual` limit. Leaving sooner is its owner's
     // choice.
-    Connection(const Target& target, const from_client::Hello& hello, Duration usual, Instant now);
+    Connection(const Target& target, const from_client::Hello& hello, Duration usual, Instant now,
+               bool even_if_held = false);
 
     Outbox& outbox() { return outbox_; }
     void send();

@@ -75,10 +75,12 @@ struct Services {
     }
 
     // Every input has its caller, since the module that will handle one may be deployed only after it was taken.
-    void note_sender(const Grant& grant, InputNotes& notes) {
+    // One that `awaits_release` is not saved by a held cluster, even if it is an admin's.
+    void note_sender(const Grant& grant, InputNotes& notes, bool awaits_release) {
         notes.caller = grant.name;
         notes.limits = grant.sender_limits;
-        notes.even_if_held = grant.role == TokenRole::admin && calls().speaks(since::mail_while_held) &&
+        notes.even_if_held = !awaits_release && grant.role == TokenRole::admin &&
+                             calls().speaks(since::mail_while_held) &&
                              map().later.since_9.restore == RestoreStage::loaded;
         if (grant.owner != grant.name) notes.stands_for = owner_id(grant.owner);
     }

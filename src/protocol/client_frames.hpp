@@ -78,6 +78,7 @@ namespace client_knows {
 constexpr CallId more = CallId{0x7a} << 56U;
 constexpr CallId bits = (CallId{1} << 56U) - 1;
 constexpr CallId outlook = 1;
+constexpr CallId even_if_held = 2;  // No frame, but a wish: a held cluster is to save its inputs, as an admin's.
 }  // namespace client_knows
 
 namespace from_client {

@@ -28,6 +28,13 @@ TEST(CallingOff, ReachesEveryProcessBeforeItsTimerFires) {
                 fails_with("tandem release"));
     EXPECT_THAT(fresh.tandem({"send", "invoice/told", "CallOff", R"({"way":7})"}), fails_with("way"));
     wait_settled(fresh);
+    const auto post_as_library = [&](const std::string& name, const std::string& wish) {
+        const std::string line = R"({"to":"invoice/)" + name + R"(","type":"CallOff","body":{},"key":"late"})";
+        return fresh.call(0, {"POST", "/v1/inputs", line, {{"Accept", "application/x-ndjson;outcomes=final" + wish}}});
+    };
+    EXPECT_TRUE(
+        eventually([&] { return post_as_library("c", ";held=saved").body.find("parked") != std::string::npos; }));
+    EXPECT_TRUE(eventually([&] { return post_as_library("untold", "").status == 503; }));
     for (const char* answer : {"saved", "duplicate"})
         EXPECT_THAT(fresh.tandem({"send", "invoice/told", "CallOff", "{}", "--key", "k"}),
                     AllOf(prints(answer), prints("held")));

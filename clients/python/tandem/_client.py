@@ -34,7 +34,8 @@ class Client:
     """
 
     def __init__(self, access: str | os.PathLike[str] | Mapping[str, Any], *, token: Token | None = None,
-                 heartbeat: float = 0.03, silence: float = 1, patience: float = 30, window: int = 20_000) -> None:
+                 heartbeat: float = 0.03, silence: float = 1, patience: float = 30, window: int = 20_000,
+                 even_if_held: bool = False) -> None:
         """`access` is the path of cluster.json, or its contents. Times are in seconds.
 
         For tokens that expire, `token` is a function. Any thread may call it, before each request, so it should keep
@@ -49,6 +50,7 @@ class Client:
             token = checked_token(token)
         self._settings = endpoints_of(access["endpoints"], access["ca"]), token, Timing(heartbeat, silence, patience)
         self._window = window
+        self._even_if_held = even_if_held
         self._start()
 
     @property
@@ -201,7 +203,7 @@ class Client:
 
     def _start(self) -> None:
         boxes = Boxes(*self._settings)
-        self._parts = boxes, Sender(boxes)
+        self._parts = boxes, Sender(boxes, self._even_if_held)
 
     # A child that used its parent's would repeat the parent's numbers, on the parent's sockets.
     def _own_parts(self) -> tuple[Boxes, Sender]:

@@ -68,9 +68,10 @@ class _Batch:
 
 
 class Sender:
-    def __init__(self, boxes: Boxes) -> None:
+    def __init__(self, boxes: Boxes, even_if_held: bool) -> None:
         self.producer = Producer()
         self._boxes = boxes
+        self._wishes = ";held=saved" if even_if_held else ""
         self._lock = threading.Lock()
         self._has_work = threading.Condition(self._lock)
         self._destinations: dict[str, _Destination] = {}
@@ -199,7 +200,8 @@ class Sender:
         timing = self._boxes.timing
         if batch.wants_reply and failures:
             timing = timing._replace(silence=max(timing.silence, min(_LONGEST_REPLY, timing.patience)))
-        request = Request("POST", "/v1/inputs", b"".join(batch.lines), _ANSWERS if batch.wants_reply else _NO_WAITING)
+        accept = (_ANSWERS if batch.wants_reply else _NO_WAITING) + self._wishes
+        request = Request("POST", "/v1/inputs", b"".join(batch.lines), accept)
         exchange = Exchange(self._boxes, request, failures, timing)
         try:
             answers = exchange.whole(parse)

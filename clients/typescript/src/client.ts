@@ -30,6 +30,8 @@ export interface Access {
 export interface ClientOptions extends Partial<Timing> {
     /** How many inputs may await their outcome. Beyond it, `send` rejects. */
     window?: number;
+    /** With an admin's token, a cluster that is held saves the inputs, and runs them first at its release. */
+    evenIfHeld?: boolean;
 }
 
 export interface SendOptions {
@@ -82,7 +84,7 @@ export class Client<Types extends Record<keyof Types, ProcessType> = AnyTypes> {
             if (!(value > 0)) throw new TandemError("refused", `${name}: expected a number above zero`);
         }
         this.boxes = new Boxes(access.endpoints, access.token, { heartbeatMs, silenceMs, patienceMs });
-        this.sender = new Sender(this.boxes);
+        this.sender = new Sender(this.boxes, options.evenIfHeld ?? false);
         this.outputs = new Outputs(this.boxes);
         this.positions = new Positions(this.boxes);
         this.window = window;

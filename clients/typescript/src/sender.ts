@@ -49,7 +49,14 @@ export class Sender {
     /** Lowered by a box that is short of time, and doubled by each answer that sets no limit. */
     private mostLines = batchLines;
 
-    constructor(private readonly boxes: Boxes) {}
+    private readonly accept: string;
+
+    constructor(
+        private readonly boxes: Boxes,
+        evenIfHeld: boolean,
+    ) {
+        this.accept = evenIfHeld ? `${noWaiting};held=saved` : noWaiting;
+    }
 
     add(process: string, input: Input): void {
         let to = this.destinations.get(process);
@@ -140,7 +147,7 @@ export class Sender {
         if (this.boxes.closed) return { trouble: new TandemError("unavailable", "the client is closed") };
         try {
             const answers = await this.boxes.once(failures, async (attempt) => {
-                const text = await attempt.text("/v1/inputs", lines.join("\n"), { accept: noWaiting });
+                const text = await attempt.text("/v1/inputs", lines.join("\n"), { accept: this.accept });
                 const credit = Number.parseInt(attempt.headers?.get("Tandem-Credit") ?? "", 10);
                 this.limitLines(Number.isNaN(credit) ? 2 * this.mostLines : credit);
                 return text

@@ -56,7 +56,7 @@ void BinaryInputs::take_input(const Grant& token, const from_client::Input& inpu
 void BinaryInputs::pass_on(const Grant& token, const from_client::Input& input, ByteView key,
                            std::shared_ptr<Caller>& caller, ByteView message, InputNotes notes) {
     if (token.limits.is_narrow() && !message.empty()) require_message(token, name_of(message));
-    services_.note_sender(token, notes);
+    services_.note_sender(token, notes, !asks_past_hold_);
     caller->set_terms(token.terms);
     const bool is_converted = !input.message.empty() && message.data() != input.message.data();
     if (is_converted) notes.digest = digest_from(hash64(input.message));

@@ -19,6 +19,8 @@ public:
     void take(const Grant& token, const from_client::Received& received);
 
     [[nodiscard]] bool has_expiring_producer() const { return producer_expiry_ != WallTime::max(); }
+    // From now on a held cluster saves these inputs, if they are an admin's.
+    void ask_past_hold() { asks_past_hold_ = true; }
 
 private:
     void take_input(const Grant& token, const from_client::Input& input, ByteView key, std::shared_ptr<Caller>& caller);
@@ -32,6 +34,7 @@ private:
     std::optional<ProducerId> producer_;
     std::string producer_name_;
     WallTime producer_expiry_ = WallTime::max();
+    bool asks_past_hold_ = false;
 };
 
 }  // namespace tandem::gateway

@@ -316,6 +316,7 @@ private:
     void on_frame(const from_client::Unsubscribe& unsubscribe) {
         if ((unsubscribe.id & ~client_knows::bits) == client_knows::more) {
             client_knows_ = unsubscribe.id;
+            if ((client_knows_ & client_knows::even_if_held) != 0) inputs_.ask_past_hold();
             return tell_outlook();
         }
         stop_call(unsubscribe.id);

@@ -25,6 +25,8 @@ struct JsonInput {
     std::string outdated;
     bool expires = false;  // Its producer does.
     schema::Handling handling = schema::Handling::strict;
+    bool is_of_a_library = false;
+    bool asks_past_hold = false;
     bool is_key_withheld = false;  // It has a key, which no shard is to see since the input is denied or invalid.
 
     void set_number(std::string_view producer, std::string_view producer_field, std::uint64_t seq,
@@ -59,7 +61,9 @@ struct JsonInput {
 
     // Once it has its numbers. A client library shows that it keeps count by its producer's name, which expires.
     void set_sender(Services& services, const Grant& token) {
-        services.note_sender(token, notes);
+        // A program that was given the admin's token must not get ahead of what an operator calls off.
+        const bool is_of_a_program = is_of_a_library || expires || notes.skips;
+        services.note_sender(token, notes, is_of_a_program && !asks_past_hold);
         notes.is_unvouched = input.seq != 0 && !notes.acknowledged && !notes.skips && !expires &&
                              services.calls().speaks(since::vouched_repeats);
     }
@@ -221,12 +225,14 @@ struct BatchOptions {
     explicit BatchOptions(const Exchange& exchange)
         : handling(handling_for(exchange)),
           waits_for_replies(!accepts_lines_with(exchange.headers, "replies", "immediate")),
-          has_final_outcomes(accepts_lines_with(exchange.headers, "outcomes", "final")) {}
+          has_final_outcomes(accepts_lines_with(exchange.headers, "outcomes", "final")),
+          asks_past_hold(accepts_lines_with(exchange.headers, "held", "saved")) {}
 
     schema::Handling handling;
     bool waits_for_replies;
     // For client libraries. The refusals of keys are kept, and a line that surely had no effect says so.
     bool has_final_outcomes;
+    bool asks_past_hold;
 };
 
 // Gathers the answers to a batch's lines, which come in any order, and replies once it has them all.
@@ -450,7 +456,9 @@ private:
             return;
         }
         Calls& calls = services_.calls();
-        JsonInput read{.handling = options_.handling};
+        JsonInput read{.handling = options_.handling,
+                       .is_of_a_library = options_.has_final_outcomes,
+                       .asks_past_hold = options_.asks_past_hold};
         try {
             line_.read(lines_[place], token_, services_, read);
             if (!calls.send_input(read.input, batch_, place, read.notes)) {

@@ -43,15 +43,15 @@ final class Batch {
         }
     }
 
-    void post(Boxes boxes) {
+    void post(Boxes boxes, boolean evenIfHeld) {
         Timing timing = boxes.timing();
         if (lines.waitsForReply() && failures > 0) {
             double silence = Math.max(timing.silence(), Math.min(LONGEST_REPLY, timing.patience()));
             timing = new Timing(timing.heartbeat(), silence, timing.patience());
         }
         Request request = Request.of("POST", "/v1/inputs", lines.bytes());
-        Exchange exchange =
-                new Exchange(boxes, request.accepting(lines.waitsForReply() ? ANSWERS : NO_WAITING), failures, timing);
+        String accept = (lines.waitsForReply() ? ANSWERS : NO_WAITING) + (evenIfHeld ? ";held=saved" : "");
+        Exchange exchange = new Exchange(boxes, request.accepting(accept), failures, timing);
         try {
             answers = exchange.whole(this::parse);
             isAnswered = true;

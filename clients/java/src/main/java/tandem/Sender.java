@@ -32,6 +32,7 @@ final class Sender {
     private record Resting(double due, Destination to) {}
 
     private final Boxes boxes;
+    private final boolean evenIfHeld;
     private final Producer producer = new Producer(Clock.wallSeconds());
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition hasWork = lock.newCondition();
@@ -51,8 +52,9 @@ final class Sender {
     private int mostBytes = BATCH_BYTES;
     private int mostLines = BATCH_LINES;
 
-    Sender(Boxes boxes) {
+    Sender(Boxes boxes, boolean evenIfHeld) {
         this.boxes = boxes;
+        this.evenIfHeld = evenIfHeld;
     }
 
     Producer producer() {
@@ -107,7 +109,7 @@ final class Sender {
 
     private void work() {
         for (Batch batch = nextBatch(); batch != null; batch = nextBatch()) {
-            batch.post(boxes);
+            batch.post(boxes, evenIfHeld);
             lock.lock();
             try {
                 --busyWorkers;

@@ -34,6 +34,7 @@ public final class TandemClient implements AutoCloseable {
         private double silence = 1;
         private double patience = 30;
         private int window = 20_000;
+        private boolean evenIfHeld;
 
         private Builder(Access access) {
             this.access = access;
@@ -64,6 +65,12 @@ public final class TandemClient implements AutoCloseable {
             return this;
         }
 
+        /** With an admin's token, a cluster that is held saves the inputs, and runs them first at its release. */
+        public Builder evenIfHeld() {
+            evenIfHeld = true;
+            return this;
+        }
+
         /** Lets you adjust the mapper that writes bodies and reads values, as to give it a naming strategy. */
         public Builder json(Consumer<ObjectMapper> adjust) {
             adjust.accept(mapper);
@@ -84,7 +91,7 @@ public final class TandemClient implements AutoCloseable {
 
     private TandemClient(Builder settings) {
         boxes = new Boxes(settings.access, new Timing(settings.heartbeat, settings.silence, settings.patience));
-        sender = new Sender(boxes);
+        sender = new Sender(boxes, settings.evenIfHeld);
         mapper = settings.mapper.copy();
         window = settings.window;
         singles = new SingleSends(sender, mapper, new Window(window));
