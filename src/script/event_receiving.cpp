@@ -65,12 +65,25 @@ bool Event::ends_hand_over(std::uint32_t fingerprint, std::string_view body) {
     return end.flow == FlowStore::key_of_hand_over;
 }
 
+// With no handler waiting, messages are kept only for a later timer's round, or by a module of 0.7.0.
+void Event::begin_round() {
+    if (is_from_itself()) {
+        flows().end_hand_over(FlowStore::hand_over_by_timer);
+    } else if (!flows().expects_messages()) {
+        leave_kept_over();
+    }
+}
+
 void Event::account_for_kept_messages(bool expected_messages) {
     if (!has_exited_) {
         if (successor_ == Successor::by_message) hand_over();
         if (successor_ == Successor::by_due_timer) flows().begin_hand_over(FlowStore::hand_over_by_timer);
         if (successor_ == Successor::by_later_timer || !expected_messages || flows().expects_messages()) return;
     }
+    leave_kept_over();
+}
+
+void Event::leave_kept_over() {
     for (const auto& [name, count] : flows().leave_kept_over()) {
         log(name + (count == 1 ? "" : " (" + std::to_string(count) + " of them)") + " was refused after all: " +
             (has_exited_ ? "the process has exited" : "the handlers that waited when it came have ended") +

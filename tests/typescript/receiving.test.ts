@@ -34,6 +34,19 @@ await describe("a kept message", { concurrency: 3 }, () => {
         assert.deepEqual(await closePoll(cluster), ["a", "b", "none"]);
     });
 
+    test("that has outlasted its handlers goes to no job that another sender begins", async () => {
+        const cluster = await startPoll(`const vote = await ctx.receive<Yes>(3000).catch(() => undefined);
+            note(vote);
+            await ctx.sleep(1000);
+            if (vote) ctx.state((_, plain) => { plain.after<Open>(1e9, {}); });`);
+        for (const by of ["a", "b"]) await cluster.submit("poll/1", "Yes", { by });
+        await cluster.runFor(3000);
+        await cluster.submit("poll/1", "Open");
+        await cluster.runUntilSaved();
+        assert.match(await linesOf(cluster), /Yes was refused after all/);
+        assert.deepEqual(await closePoll(cluster), ["a", "none"]);
+    });
+
     test("is not kept for a handler that has returned, and only outlasts a sleep", async () => {
         const cluster = await startPoll("note(await Promise.race([ctx.receive<Yes>(Infinity), ctx.sleep(9000)]));");
         await cluster.submit("poll/1", "Yes", { by: "a" });
