@@ -16,6 +16,7 @@
 | `tandem erase Account/1` said "Erased" | Nothing looked at the type | The command fails if no module has had the type. Refusing it at the gateway broke `tandem upgrade`, which erases such names on purpose |
 | A following backup stored nothing after `tandem rotate` | It read `cluster.json` once | It reads it again after each failed cut |
 
+- **What failed.** A model testing this fix broke its first form in three ways. Deleting old nights hid a backup that was kept, and a restore of Monday knew nothing of Tuesday, so each backup now takes over its predecessor's list and adds itself to it. And a follower waited for another store that was down, so it tells the others in the background.
 - **Not chosen.** An alert until every listed place is told would never end for a folder that was deleted, and would need a command to forget one. A longer list in the map would only move the edge.
 - **Cost.** The command of 0.7.0 is refused too, since nothing tells it from that of 0.6.1. A backup reads the ledger of every other place once the cluster has erased anything. The first two rows and the owners wait behind protocol 12.
 - **Still open.** Two machines' folders with one path count as one place.

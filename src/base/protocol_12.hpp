@@ -29,6 +29,9 @@ constexpr Protocol restores_after_recoveries = protocol_of_0_7_1;
 // A call to a service that the number 0 names fails in its handler.
 constexpr Protocol refused_zero_names = protocol_of_0_7_1;
 
+// A shard that has handed a call out twice says of its refusal that the call may have taken effect.
+constexpr Protocol doubted_refusals = protocol_of_0_7_1;
+
 // An erasure in a held cluster reaches every shard that has logged a part of the backup.
 constexpr Protocol erasures_while_held = protocol_of_0_7_1;
 

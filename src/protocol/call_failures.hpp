@@ -22,4 +22,11 @@ struct CallFailures {
     }
 };
 
+// Has a refusal's text say that the call may have taken effect, unless it does. Handlers read both of these texts, and
+// so does script/runtime.
+inline void doubt_refusal(std::string& why) {
+    constexpr std::string_view doubt = " (the call may have taken effect)";
+    if (!why.starts_with("the service succeeded") && !why.ends_with(doubt)) why += doubt;
+}
+
 }  // namespace tandem

@@ -55,10 +55,10 @@ TEST_F(ErasureAndBackups, NoOrderOfStepsLeavesATraceInARestoredCluster) {
 
 TEST_F(ErasureAndBackups, APlaceThatTheClusterNoLongerListsIsTold) {
     const std::string oldest = back_up("oldest");
-    const std::string deleted = back_up("deleted");
-    for (std::size_t night = 0; night < BackupPlace::most_listed; ++night) back_up(std::to_string(night));
-    std::filesystem::remove_all(deleted);
-    EXPECT_THAT(cluster.tandem({"erase", "customer/17", "--json"}), prints(R"("backups_not_told":[])"));
+    std::string latest = back_up("0");
+    for (std::size_t night = 1; night < BackupPlace::most_listed + 3; ++night)
+        std::filesystem::remove_all(std::exchange(latest, back_up(std::to_string(night))));
+    EXPECT_THAT(cluster.tandem({"erase", "customer/17"}), prints(oldest));
     expect_to_stay_erased(oldest);
 }
 
@@ -71,13 +71,15 @@ TEST_F(ErasureAndBackups, TheNextBackupPassesOnAnErasureOverHttp) {
     expect_to_stay_erased(monday);
 }
 
-TEST_F(ErasureAndBackups, ASuccessorNamesAndTellsTheOlderNights) {
-    const std::string monday = back_up("monday");
+TEST_F(ErasureAndBackups, ASuccessorNamesAndTellsTheOtherNights) {
+    const std::array nights{back_up("monday"), back_up("tuesday"), back_up("wednesday")};
     TestCluster successor({.module = CUSTOMERS, .boxes = 3});
-    ASSERT_THAT(successor.tandem({"restore", "--from", back_up("tuesday")}), prints());
-    EXPECT_THAT(successor.tandem({"erase", "customer/17"}), prints(monday));
-    ASSERT_THAT(successor.tandem({"backup", "--erasures-only", "--to", monday}), prints());
-    expect_to_stay_erased(monday);
+    ASSERT_THAT(successor.tandem({"restore", "--from", nights[1]}), prints());
+    EXPECT_THAT(successor.tandem({"erase", "customer/17"}), testing::AllOf(prints(nights[0]), prints(nights[2])));
+    for (const std::string& other : {nights[0], nights[2]}) {
+        ASSERT_THAT(successor.tandem({"backup", "--erasures-only", "--to", other}), prints());
+        expect_to_stay_erased(other);
+    }
 }
 
 TEST_F(ErasureAndBackups, ARestoreKeepsTheOwnerOfAProducerThatBeganAfterTheBackup) {

@@ -201,6 +201,13 @@ TEST_F(SignOn, FollowsTheProvidersKeys) {
     }
 }
 
+TEST_F(SignOn, TheFirstTokenOfANewKeyNeedsNoId) {
+    provider.steer("/rotate");
+    EXPECT_EQ(caller(provider.mint("ann+all", {{"header", {{"kid", ""}}}})).status, 200);
+    EXPECT_THAT(caller(provider.mint("ann+all", {{"header", {{"kid", ""}}}, {"forged", true}})),
+                IsProblem(401, "signature is false"));
+}
+
 TEST_F(SignOn, UnknownKeysDoNotFloodTheProvider) {
     const auto fetches = [&] { return provider.steer("/counts").at("keyFetches").as_int64(); };
     const std::int64_t before = fetches();

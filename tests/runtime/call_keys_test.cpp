@@ -64,6 +64,11 @@ bool& throws_on_replay() {
     return throws;
 }
 
+std::string& last_refusal() {
+    static std::string why;
+    return why;
+}
+
 // It passes on each request as it is.
 struct Payer {
     template <class Request>
@@ -73,6 +78,9 @@ struct Payer {
         ctx.ask("market/pay", request, 1h, ForBill{});
     }
     static void on(Context& /*ctx*/, const Receipt& /*receipt*/, const ForBill& /*bill*/) {}
+    static void on(Context& /*ctx*/, const Undelivered& refusal, const ForBill& /*bill*/) {
+        last_refusal() = refusal.why;
+    }
     static void on(Context& /*ctx*/, Timeout /*timeout*/, const ForBill& /*bill*/) {}
 };
 TANDEM_FIELDS(Payer)
@@ -192,7 +200,25 @@ TEST_F(CallKeys, TheNumberZeroIsTakenNeitherForANameNorForNone) {
     expect_refusal(by_optional_number::Payment{0});
     expect_refusal(by_either::Payment{std::int64_t{0}});
     expect_refusal(by_enum::Payment{});
+    expect_refusal(by_struct::Payment{});
     EXPECT_NE(first_key_of(by_optional_number::Payment{}, newest_protocol), "");
+}
+
+// As when the first gateway wakes from a pause, and knows of no other attempt.
+TEST_F(CallKeys, ARefusalIsDoubtedOnceItsCallHasBeenHandedOutAgain) {
+    for (const bool is_repeated : {false, true}) {
+        begin_with<by_text::Payment>();
+        rig.ask(request::Input{p, producer_id("client"), 0, encode_message(by_text::Payment{"A7"})});
+        const auto taken = std::get<answer::CallsTaken>(rig.ask(home, request::TakeCalls{"market", 100, {}, origin}));
+        const std::uint64_t ask = wire::Reader(taken.calls).get<KeptRecord>().number;
+        rig.pass(1s);
+        if (is_repeated) {
+            ASSERT_THAT(take_calls(origin), testing::SizeIs(1));
+        }
+        last_refusal().clear();
+        rig.ask(home, request::AnswerCall{p, ask, "market/pay", taken.since, taken.module, {}, "Payment", "403"});
+        EXPECT_EQ(last_refusal(), is_repeated ? "403 (the call may have taken effect)" : "403");
+    }
 }
 
 TEST_F(CallKeys, ANameKeepsItsKeyWhenADeployChangesItsType) {

@@ -10,10 +10,6 @@
 namespace tandem {
 
 // What came of one attempt.
-// Handlers read both of these in a refusal's text, and so does script/runtime.
-inline constexpr std::string_view start_of_unreadable_answer = "the service succeeded";
-inline constexpr std::string_view end_of_doubtful_refusal = " (the call may have taken effect)";
-
 struct CallOutcome {
     enum class Kind : std::uint8_t { replied, refused, failed };  // Only a call that has failed is tried again.
 

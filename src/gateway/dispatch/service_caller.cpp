@@ -57,9 +57,7 @@ public:
     }
 
     void answer(CallOutcome outcome) {
-        if (outcome.kind == CallOutcome::Kind::refused && !outcome.text.starts_with(start_of_unreadable_answer) &&
-            !outcome.text.ends_with(end_of_doubtful_refusal) && may_follow_an_attempt())
-            outcome.text += end_of_doubtful_refusal;
+        if (outcome.kind == CallOutcome::Kind::refused && may_follow_an_attempt()) doubt_refusal(outcome.text);
         outcome_ = std::make_shared<const CallOutcome>(std::move(outcome));
         send_answer();
         // One with another body makes its own attempt, so that the service can refuse it.

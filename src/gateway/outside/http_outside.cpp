@@ -9,6 +9,7 @@
 #include "gateway/service_secrets.hpp"
 #include "module/schema/json.hpp"
 #include "module/schema/utf8.hpp"
+#include "protocol/call_failures.hpp"
 
 namespace tandem::gateway {
 namespace {
@@ -52,9 +53,9 @@ CallOutcome outcome_of(PostResult result, std::uint32_t earlier_attempts) {
         return {failed, fmt::format("the service answered {}", status), result.retry_after};
     if (status / 100 != 2) {
         const std::string quoted = schema::with_stray_bytes_escaped(result.text.substr(0, quoted_answer_bytes));
-        // A service may act, and then point to the result with 303 or 302.
-        const std::string_view doubt = status / 100 == 3 ? end_of_doubtful_refusal : "";
-        return {refused, fmt::format("the service answered {}: {}{}", status, quoted, doubt)};
+        std::string why = fmt::format("the service answered {}: {}", status, quoted);
+        if (status / 100 == 3) doubt_refusal(why);  // A service may act, and then point to the result with 303 or 302.
+        return {refused, std::move(why)};
     }
     if (result.is_too_large) return {refused, "the service succeeded, but its answer is over the limit of 1 MiB"};
     return {replied, std::move(result.text)};

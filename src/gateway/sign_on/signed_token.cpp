@@ -75,7 +75,9 @@ const SigningKey& key_that_signed(const TokenParts& parts, const Provider& provi
     for (const SigningKey& key : provider.keys) {
         if ((id.empty() || key.id == id) && is_signed_with(parts, key)) return key;
     }
-    if (id.empty() || std::ranges::count(provider.keys, id, &SigningKey::id) != 0)
+    // It may be of a new key, so the token itself stands for that key's id.
+    if (id.empty()) throw WrongKey("the token's signature is false", std::string(parts.signature));
+    if (std::ranges::count(provider.keys, id, &SigningKey::id) != 0)
         throw WrongKey("the token's signature is false", std::nullopt);
     throw WrongKey(fmt::format("the provider has no key {}, which the token names", excerpt(id)), id);
 }

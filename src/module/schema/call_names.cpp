@@ -52,11 +52,17 @@ bool is_mere_wrapping(const Schema& schema, const description::Part& alternative
     return schema.type(alternative.type).kind != Kind::structure;
 }
 
+bool always_has_number(const Schema& schema, TypeId id) {
+    const Type& type = schema.type(id);
+    if (type.kind != Kind::structure && type.kind != Kind::tuple && type.kind != Kind::array) return is_number(type);
+    return std::ranges::any_of(type.parts, [&](const auto& part) { return always_has_number(schema, part.type); });
+}
+
 bool holds_number(const Schema& schema, TypeId id, Input& in) {
     const Type& type = schema.type(id);
     if (type.kind == Kind::optional) return in.flag() && holds_number(schema, type.parts[0].type, in);
     if (type.kind == Kind::variant) return holds_number(schema, read_alternative(in, type).type, in);
-    return is_number(type);
+    return always_has_number(schema, id);
 }
 
 }  // namespace

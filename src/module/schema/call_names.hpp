@@ -13,7 +13,7 @@ inline constexpr std::array<std::string_view, 2> fields_that_name_calls{"idempot
 // Empty if the request has no such field.
 std::optional<TypeId> type_of_call_name(const Schema& schema, const Message& request);
 
-// Whether that field holds the number 0, or the enumerator that is 0, and no other field names the call.
+// Whether that field holds the number 0, even in a struct or as an enumerator, and no other field names the call.
 bool is_named_by_zero(const Schema& schema, ByteView request);
 bool is_harmless_to_repeat(const Schema& schema, const Service& service);
 

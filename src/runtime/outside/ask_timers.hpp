@@ -12,6 +12,7 @@ namespace ask_mark {
 inline constexpr std::uint64_t open_call = 1;  // It is a call to a service, of which attempts may begin.
 inline constexpr std::uint64_t unsent = 2;     // No gateway has been handed that call.
 inline constexpr std::uint64_t cancelled = 4;  // An operator has brought its timeout forward.
+inline constexpr std::uint64_t repeated = 8;   // That call has been handed out more than once.
 }  // namespace ask_mark
 
 // Once a restore or a recovery has undone a part of the past, any call may have been made in that part.

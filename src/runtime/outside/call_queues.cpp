@@ -5,6 +5,7 @@
 #include <tandem/asking.hpp>
 #include <tandem/encoding.hpp>
 
+#include "base/protocol_12.hpp"
 #include "base/rare.hpp"
 #include "protocol/call_failures.hpp"
 #include "protocol/service_totals.hpp"
@@ -170,6 +171,7 @@ private:
         const bool is_due = !call.is_out && call.due <= shard_.now;
         if (is_due && count_ == most) return false;
         if (is_due && call.failures == 0) note_sent(record);
+        if (is_due && call.failures == 1) note_repeated(record);
         call.is_out |= is_due;
         encoded_.clear();
         wire::put(encoded_, call);
@@ -186,6 +188,15 @@ private:
         Process& asker = *shard_.processes.find(record.process);
         if (const std::optional<Envelope> timer = open_ask(&asker, record.number))
             asker.timers.replace(record.number, without_marks(*timer, ask_mark::unsent));
+    }
+
+    void note_repeated(const KeptRecord& record) {
+        if (shard_.protocol < since::doubted_refusals) return;
+        Process& asker = *shard_.processes.find(record.process);
+        if (std::optional<Envelope> timer = open_ask(&asker, record.number)) {
+            timer->ask |= ask_mark::repeated;
+            asker.timers.replace(record.number, seal(*timer));
+        }
     }
 
     Turn& turn_;
@@ -228,12 +239,17 @@ schema::Problem why_refused(Turn& turn, const ProcessType& type, const request::
     return problem ? "the service succeeded, but its answer cannot be read: " + *problem : problem;
 }
 
-// `purpose` is empty if the ask has ended.
-std::string letter_for(Turn& turn, const ProcessType& type, const request::AnswerCall& outcome, ByteView purpose) {
+// `ask` is empty if it has ended.
+std::string letter_for(Turn& turn, const ProcessType& type, const request::AnswerCall& outcome,
+                       const std::optional<Envelope>& ask) {
+    const ByteView purpose = ask ? ask->message : ByteView();
     const Duration now = turn.shard.now.time_since_epoch();
-    const schema::Problem why = why_refused(turn, type, outcome);
+    schema::Problem why = why_refused(turn, type, outcome);
     if (!why) return seal(Envelope{Envelope::Kind::reply, outcome.reply, outcome.ask, now});
     TANDEM_RARE("a service refuses a call");
+    // A gateway that wakes from a pause does not know that another has made the call since.
+    if (turn.shard.protocol >= since::doubted_refusals && (!ask || (ask->ask & ask_mark::repeated) != 0))
+        doubt_refusal(*why);
     const std::string refusal =
         encode_message(Undelivered{std::string(outcome.to), std::string(outcome.request_type), *why});
     const bool ends_ask =
@@ -378,7 +394,7 @@ void serve_calls(Turn& turn, Subscriber client, const request::AnswerCall& outco
     const std::optional<Envelope> ask = open_ask(asker, outcome.ask);
     if (!ask && may_have_been_answered(turn, answered, outcome)) return;
     append_call(turn, answered, outcome.process, outcome.ask, {});
-    const std::string letter = letter_for(turn, *type, outcome, ask ? ask->message : ByteView());
+    const std::string letter = letter_for(turn, *type, outcome, ask);
     // The timer stays until the letter is handled, which may be later, and after a refusal it may stay until it fires.
     if (ask) asker->timers.replace(outcome.ask, without_marks(*ask, ask_mark::open_call | ask_mark::unsent));
     // As for a timer's event, nothing can be sent back to the sender, and it cannot be pressed.

@@ -71,7 +71,7 @@ export function endCall(call: Call, awaited: Awaited): boolean {
 
 function errorFor(what: string, { kind, why, hadNoEffect }: Failure): Error {
     if (kind === "cancelled") return new Cancelled(`${what}: ${why}`, !hadNoEffect);
-    // gateway/dispatch/outside.hpp has this text too.
+    // protocol/call_failures.hpp has this text too.
     const isClearRefusal = kind === "refused" && !why.endsWith("(the call may have taken effect)");
     return new AskError(kind, `${what}: ${why}`, !hadNoEffect && !isClearRefusal);
 }

@@ -32,9 +32,10 @@ public:
         store_clusters_ledger(session_, place_, live.cut().origin);
         erasures_ = live.erasures();
         renew_at_ = steady_now() + renewed_every;
-        if (steady_now() < tell_others_at_) return;
+        const bool is_telling = telling_others_.valid() && telling_others_.wait_for(0s) != std::future_status::ready;
+        if (is_telling || steady_now() < tell_others_at_) return;
         tell_others_at_ = renew_at_;
-        tell_backups_of_all(session_);
+        telling_others_ = tell_backups_of_all(session_);
     } catch (const std::runtime_error& error) {
         remarks.push_back(
             fmt::format("a restore of an earlier cut may bring back what has been erased lately, since "
@@ -48,6 +49,7 @@ private:
     std::vector<std::uint64_t> erasures_;
     Instant renew_at_;
     Instant tell_others_at_;
+    std::future<void> telling_others_;  // No cut may wait for another store.
 };
 
 AddedCut take_and_store_cut(Session& session, ConnectionPool<rest::Client>& clients, Following following,
@@ -152,7 +154,7 @@ void store_only_erasures(Session& session, const BackupOptions& options, const P
             origin = single->origin;
     }
     if (!origin) throw std::runtime_error(options.place + " holds no backup");
-    if (origin != known->origin && !is_known_place(*known, place.address(), session.timeout()))
+    if (origin != known->origin && !stems_from(*known, *origin, place.address(), session.timeout()))
         throw AnotherClustersBackup(options.place);
     if (!store_clusters_ledger(session, place, *origin))
         throw std::runtime_error("some box runs a release before 0.7.0");

@@ -55,10 +55,16 @@ std::vector<Visited> visit_places(const KnownBackups& known, Duration patience,
     for (const BackupPlace& address : known.places) {
         if (seen.insert(address)) all.push_back({address});
     }
+    const std::size_t listed = all.size();
     for (std::size_t next = 0; next < all.size(); ++next) {
         try {
             const std::optional<Place> place = open_if_reachable(all[next].address, patience);
             if (!place) continue;
+            // A bucket's path that only another place remembers, and that holds nothing, has been deleted.
+            if (next >= listed && names_a_bucket(all[next].address.place) && place->store().list("", "").empty()) {
+                all.erase(all.begin() + static_cast<std::ptrdiff_t>(next--));
+                continue;
+            }
             for (const BackupPlace& other : place->other_places()) {
                 if (seen.insert(other) && !is_deleted_folder(other)) all.push_back({other});
             }
@@ -70,15 +76,35 @@ std::vector<Visited> visit_places(const KnownBackups& known, Duration patience,
     return all;
 }
 
-void keep_other_places(const Place& place, const KnownBackups& known) {
+// `wanted` has the latest first.
+void keep_other_places(const Place& place, std::uint64_t origin, std::vector<BackupPlace> wanted) {
     const std::vector<BackupPlace> stored = place.other_places();
-    std::vector<BackupPlace> places(known.places.rbegin(), known.places.rend());
-    std::ranges::copy_if(stored, std::back_inserter(places), std::not_fn(is_deleted_folder));
+    std::ranges::copy(stored, std::back_inserter(wanted));
     PlaceSet seen;
     seen.insert(place.address());
-    std::erase_if(places, [&](const BackupPlace& address) { return !seen.insert(address); });
-    places.resize(std::min(places.size(), most_places_kept));
-    if (places != stored || !place.has_places_of(known.origin)) place.keep_other_places(known.origin, places);
+    std::erase_if(wanted,
+                  [&](const BackupPlace& address) { return !seen.insert(address) || is_deleted_folder(address); });
+    wanted.resize(std::min(wanted.size(), most_places_kept));
+    if (wanted != stored || !place.has_places_of(origin)) place.keep_other_places(origin, wanted);
+}
+
+// Tells the place that was used before this one of it, and returns that one's list. So a restore of any night leads to
+// the later ones, and no deleted night hides an earlier one. It waits for no other store than the one in use.
+std::vector<BackupPlace> meet_predecessor(const Place& place, const KnownBackups& known, Duration patience) {
+    for (auto address = known.places.rbegin(); address != known.places.rend(); ++address) {
+        if (*address == place.address()) break;
+        if (!address->url.empty() && address->url != place.address().url) continue;
+        std::vector<BackupPlace> its_list;
+        try {
+            const std::optional<Place> earlier = open_if_reachable(*address, patience);
+            if (!earlier || !StoredLedger(earlier->store(), known.origin).exists()) continue;
+            its_list = earlier->other_places();
+            keep_other_places(*earlier, known.origin, {place.address()});
+        } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): it may be read-only by now.
+        }
+        return its_list;
+    }
+    return {};
 }
 
 std::string name_among(const std::vector<Visited>& all, const BackupPlace& address) {
@@ -106,9 +132,11 @@ std::vector<LedgerEntry> fetch_erasures(Session& session, const std::string& que
     return std::move(*entries);
 }
 
-bool is_known_place(const KnownBackups& known, const BackupPlace& address, Duration patience) {
-    const std::vector<Visited> all = visit_places(known, patience, [](const Place& /*place*/) { return true; });
-    return std::ranges::any_of(all, [&](const Visited& each) { return each.address.place == address.place; });
+bool stems_from(const KnownBackups& known, std::uint64_t origin, const BackupPlace& address, Duration patience) {
+    const auto has_its_ledger = [&](const Place& place) { return StoredLedger(place.store(), origin).exists(); };
+    return std::ranges::any_of(visit_places(known, patience, has_its_ledger), [&](const Visited& each) {
+        return each.has_succeeded || each.address.place == address.place;
+    });
 }
 
 void list_in_cluster(Session& session, const Place& place) {
@@ -124,7 +152,9 @@ bool store_clusters_ledger(Session& session, const Place& place, std::uint64_t o
         failures.note_from([&] { list_in_cluster(session, place); });
     // A successor knows nothing of what the backup's own cluster erased after the cut.
     place.update_ledger(origin, {origin == known->origin ? known->now : WallTime{}, fetch_erasures(session)});
-    keep_other_places(place, *known);
+    std::vector<BackupPlace> others(known->places.rbegin(), known->places.rend());
+    std::ranges::copy(meet_predecessor(place, *known, session.timeout()), std::back_inserter(others));
+    keep_other_places(place, known->origin, std::move(others));
     failures.throw_first();
     return true;
 }
@@ -145,15 +175,18 @@ ToldBackups tell_backups_of(Session& session, const std::string& erased_process)
     return backups;
 }
 
-void tell_backups_of_all(Session& session) {
+std::future<void> tell_backups_of_all(Session& session) {
+    constexpr Duration patience = std::chrono::seconds(5);  // For a store that is away. The next backup tries again.
     const std::optional<KnownBackups> known = ask_known_backups(session);
-    if (!known || known->places.size() < 2) return;
+    if (!known || known->places.size() < 2) return {};
     const Ledger whole{known->now, fetch_erasures(session)};
-    if (whole.entries.empty()) return;
-    std::ignore = visit_places(*known, session.timeout(), [&](const Place& place) {
-        const std::optional<Ledger> stored = StoredLedger(place.store(), known->origin).read();
-        if (stored && stored->lacks_any_of(whole)) place.update_ledger(known->origin, whole);
-        return true;
+    if (whole.entries.empty()) return {};
+    return std::async(std::launch::async, [known = *known, whole, patience] {
+        std::ignore = visit_places(known, patience, [&](const Place& place) {
+            const std::optional<Ledger> stored = StoredLedger(place.store(), known.origin).read();
+            if (stored && stored->lacks_any_of(whole)) place.update_ledger(known.origin, whole);
+            return true;
+        });
     });
 }
 
