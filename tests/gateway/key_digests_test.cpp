@@ -4,6 +4,7 @@
 #include "fixture.hpp"
 #include "module/schema/schema.hpp"
 #include "speaker.hpp"
+#include "support/known_bug.hpp"
 #include "support/settled.hpp"
 
 namespace first_build {
@@ -13,6 +14,11 @@ struct Pay {
     std::string note;
 };
 TANDEM_FIELDS(Pay, channel, note)
+
+struct Measure {
+    double value = 0;
+};
+TANDEM_FIELDS(Measure, value)
 }  // namespace first_build
 
 namespace second_build {
@@ -55,10 +61,11 @@ protected:
         }
     }
 
-    bool takes_json(const std::string& key, const std::string& body, const std::string& token = "") {
+    bool takes_json(const std::string& key, const std::string& body, const std::string& token = "",
+                    const std::string& type = "Pay") {
         Headers headers{{"Idempotency-Key", key}};
         if (!token.empty()) headers["Authorization"] = "Bearer " + token;
-        const rest::Response answer = insist({"POST", "/v1/processes/tally/a/inputs/Pay", body, headers});
+        const rest::Response answer = insist({"POST", "/v1/processes/tally/a/inputs/" + type, body, headers});
         EXPECT_THAT(answer.status, testing::AnyOf(200, 422)) << answer.body;
         return answer.ok();
     }
@@ -101,6 +108,22 @@ TEST_F(KeyDigests, NoOtherEnumeratorPassesForANumberThatADeployHasGivenIt) {
     EXPECT_FALSE(takes_json("k", R"({"channel":"bank","note":""})"));
     EXPECT_FALSE(takes_binary("k", second_build::Pay{second_build::Channel::bank}));
     EXPECT_TRUE(takes_json("k", R"({"channel":1,"note":""})"));
+}
+
+// As the libraries mark a value beyond 2^53, so that no integer field takes it.
+constexpr const char* marked_measure = R"({"value":1700000000123456768.5})";
+
+TEST_F(KeyDigests, AMarkedNumberRepeatsTheValueThatCppSent) {
+    ASSERT_TRUE(takes_binary("k", first_build::Measure{1700000000123456768.0}));
+    EXPECT_TRUE(takes_json("k", marked_measure, "", "Measure"));
+}
+
+using KnownBugKeyDigests = KeyDigests;
+
+TEST_F(KnownBugKeyDigests, CppRepeatsAValueThatAnotherLibraryMarked) {
+    ASSERT_TRUE(takes_json("k", marked_measure, "", "Measure"));
+    const bool is_repeat = takes_binary("k", first_build::Measure{1700000000123456768.0});
+    KNOWN_BUG(EXPECT_TRUE(is_repeat));
 }
 
 TEST_F(KeyDigests, TextsDifferByBytesThatAreNotUtf8) {

@@ -29,6 +29,11 @@ struct Pay {
     std::string note;
 };
 TANDEM_FIELDS(Pay, channel, note)
+
+struct Measure {
+    double value = 0;
+};
+TANDEM_FIELDS(Measure, value)
 #endif
 
 struct Tally {
@@ -63,6 +68,7 @@ struct Tally {
     void on(tandem::Context& /*ctx*/, const Pay& /*pay*/) {
         ++total;
     }
+    static void on(tandem::Context& /*ctx*/, const Measure& /*measure*/) {}
 #endif
     static void on(tandem::Context& /*ctx*/, const Throw& /*message*/) {
         throw std::runtime_error("as asked");
@@ -76,7 +82,7 @@ TANDEM_FIELDS(Tally, total, note)
 
 TANDEM_MODULE(types) {
 #if TALLY_VERSION >= 6
-    types.process<Tally, Add, Say, Throw, Echo, Pay>("tally");
+    types.process<Tally, Add, Say, Throw, Echo, Pay, Measure>("tally");
 #else
     types.process<Tally, Add, Say, Throw, Echo>("tally");
 #endif
