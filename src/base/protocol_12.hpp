@@ -17,6 +17,9 @@ constexpr Protocol levelled_copies = protocol_of_0_7_1;
 // A process's timers and mail take turns, and a timer that waits stays a timer (runtime/flow/turn_order.hpp).
 constexpr Protocol turn_order = protocol_of_0_7_1;
 
+// A deadline waits only for the broadcasts that its own process gets.
+constexpr Protocol own_broadcasts = protocol_of_0_7_1;
+
 // An input that would wait in the mail is not taken while a deploy is coming that could not take it.
 constexpr Protocol inputs_before_deploys = protocol_of_0_7_1;
 

@@ -245,6 +245,37 @@ TEST_P(LargeStorms, ABackupDoesNotWaitLongForALargeQuickOne) {
     EXPECT_EQ(rig.state(members.back()).total, 1);
 }
 
+TEST_P(LargeStorms, ASlowBroadcastHoldsUpOnlyTheDeadlinesOfItsOwnReceivers) {
+    give_each({});
+    const std::string bystander = name_on(0);
+    std::vector<std::string> receivers;
+    for (std::size_t each = 0; each < members.size(); each += 500) receivers.push_back(members[each]);
+    for (const std::string& receiver : receivers) rig.run(receiver, {{deadline, 200}, {emit, 1}});
+    rig.run(bystander, {{deadline, 200}, {emit, 1}});
+    rig.run(c, {{broadcast, 0, "w/member"}, {toil, 3000}, {send, 0, b}, {add, 1}});
+    rig.run(c, {{broadcast, 0, "w/member"}, {toil, 3000}, {add, 1}});
+    rig.pass(600ms, 10ms);
+    ASSERT_LT(woken(), many / 2);
+    EXPECT_THAT(rig.records(bystander), SizeIs(1));
+    rig.pass(60s, 10ms);
+    for (const std::string& receiver : receivers) EXPECT_THAT(rig.records(receiver), ElementsAre(Report{1, ""}));
+}
+
+TEST_P(LargeStorms, ASlowBroadcastHoldsUpNoQuickOneToOtherProcesses) {
+    give_each({});
+    std::vector<std::string> bystanders;
+    for (int key = 0; bystanders.size() < 500; ++key) {
+        const std::string name = "w/other" + std::to_string(key);
+        if (first_shard_of(name, shard_count) == 0) rig.run(bystanders.emplace_back(name), {});
+    }
+    rig.run(c, {{broadcast, 0, "w/member"}, {toil, 3000}, {send, 0, b}, {add, 1}});
+    rig.pass(600ms, 10ms);
+    rig.run(c, {{broadcast, 0, "w/other"}, {add, 1}});
+    rig.pass(1500ms, 10ms);
+    ASSERT_LT(woken(), many / 2);
+    for (const std::string& bystander : bystanders) ASSERT_EQ(rig.state(bystander).total, 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(, LargeStorms, testing::Values(newest_protocol));
 INSTANTIATE_TEST_SUITE_P(, Storms, both_protocols);
 INSTANTIATE_TEST_SUITE_P(, SlowStorms, both_protocols);

@@ -274,13 +274,13 @@ void step_broadcasts(Turn& turn, std::span<const Broadcasts::Share> shares) {
     }
 }
 
-bool share_out_broadcasts(const ShardState& shard, WallTime at, std::size_t most, std::size_t affordable,
-                          std::vector<Broadcasts::Share>& shares) {
+bool share_out_broadcasts(const ShardState& shard, WallTime at, const std::function<std::size_t(ByteView)>& most,
+                          std::size_t affordable, std::vector<Broadcasts::Share>& shares) {
     const std::deque<Pending>& pending = shard.broadcasts->pending;
     bool is_held_back = false;
     for (const Pending& broadcast : pending) {
         const std::size_t due = broadcast.is_small() ? broadcast.receivers.size() : receivers_due(broadcast, at);
-        const std::size_t runs = broadcast.is_small() ? affordable : std::min(most, affordable);
+        const std::size_t runs = broadcast.is_small() ? affordable : std::min(most(broadcast.prefix), affordable);
         const std::size_t count = std::min(due, broadcast.passed + 1 + runs / pending.size());
         if (count == broadcast.receivers.size()) {
             shares.push_back({broadcast.salt});

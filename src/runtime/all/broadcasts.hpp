@@ -5,6 +5,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <span>
 #include <string>
 #include <vector>
@@ -65,10 +66,10 @@ void catch_up_before_run(Turn& turn, ByteView process);
 // Before a letter within its group. The present run goes on.
 void catch_up_within_run(Turn& turn, ByteView process);
 void step_broadcasts(Turn& turn, std::span<const Broadcasts::Share> shares);
-// The primary's choice for a Tick at that time. Returns whether it would have liked to wake more than `most`.
-// Small broadcasts need only stay within `affordable`.
-bool share_out_broadcasts(const ShardState& shard, WallTime at, std::size_t most, std::size_t affordable,
-                          std::vector<Broadcasts::Share>& shares);
+// The primary's choice for a Tick at that time. Returns whether it would have liked to wake more than `most` gives
+// for a broadcast's prefix. Small broadcasts need only stay within `affordable`.
+bool share_out_broadcasts(const ShardState& shard, WallTime at, const std::function<std::size_t(ByteView)>& most,
+                          std::size_t affordable, std::vector<Broadcasts::Share>& shares);
 [[nodiscard]] WallTime next_broadcast_step(const ShardState& shard);
 
 void save_broadcasts(const ShardState& shard, Buffer& out);

@@ -1,5 +1,7 @@
 #include "runtime/all/deadlines.hpp"
 
+#include "base/protocol_12.hpp"
+#include "runtime/all/broadcast_mail.hpp"
 #include "runtime/state/shard_state.hpp"
 
 namespace tandem::runtime {
@@ -9,6 +11,14 @@ const HeldGroup* find_held(const ShardState& shard, std::string_view group) {
     const std::vector<HeldGroup>& held = shard.held_groups;
     const auto found = std::ranges::lower_bound(held, group, std::less(), &HeldGroup::name);
     return found != held.end() && found->name == group ? &*found : nullptr;
+}
+
+// Broadcasts may have come since the process's timers began to wait for theirs, and a deadline must follow those too.
+void release_through(ShardState& shard, Process& process, WallTime time) {
+    process.timers.follow_clock_steps(shard.clock_stepped);
+    process.timers.release_deadlines(time);
+    if (process.ties && shard.protocol >= since::own_broadcasts) forget_waiter(*process.ties, {});
+    shard.timers.enqueue(process);
 }
 
 }  // namespace
@@ -51,18 +61,12 @@ WallTime delivered_before(const ShardState& shard, std::string_view group) {
 // A restore can bring a mark that this shard's roll calls have yet to reach.
 void release_marked_deadlines(ShardState& shard, Process& process, WallTime mark) {
     if (!process.has_deadlines()) return;
-    process.timers.follow_clock_steps(shard.clock_stepped);
-    process.timers.release_deadlines(std::min(mark, delivered_before(shard, group_of(process.name()))));
-    shard.timers.enqueue(process);
+    release_through(shard, process, std::min(mark, delivered_before(shard, group_of(process.name()))));
 }
 
 // While mail waits the deadline stays one, because an ordinary timer may overtake the mail of a slow process.
 void tend_deadlines(ShardState& shard, Process& process) {
-    if (!process.is_behind()) {
-        process.timers.follow_clock_steps(shard.clock_stepped);
-        process.timers.release_deadlines(delivered_before(shard, group_of(process.name())));
-        shard.timers.enqueue(process);
-    }
+    if (!process.is_behind()) release_through(shard, process, delivered_before(shard, group_of(process.name())));
     index_deadlines(shard, process);
 }
 

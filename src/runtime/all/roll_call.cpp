@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/protocol_12.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/flow/pressure.hpp"
 
@@ -99,8 +100,10 @@ void on_present(Turn& turn, const letter::Present& answer) {
     call.earliest_answer = std::min(call.earliest_answer, answer.now);
     if (call.missing_points != 0 || call.missing_authors != 0) return;
     call.unfinished = 0;
-    const WallTime before =
-        std::max(call.delivered_before, std::min(call.earliest_answer, handed_out_before(turn.shard)));
+    // A process gets its pending broadcasts before any timer of its own runs.
+    const WallTime handed_out =
+        turn.shard.protocol >= since::own_broadcasts ? WallTime::max() : handed_out_before(turn.shard);
+    const WallTime before = std::max(call.delivered_before, std::min(call.earliest_answer, handed_out));
     turn.shard.held_groups = find_held_groups(turn.shard, before);
     call.delivered_before = before;
     release_deadlines(turn.shard);

@@ -87,6 +87,10 @@ std::vector<Planner::Candidate> Planner::find_candidates(ShardState& shard, cons
     const bool is_lottery = ++rounds_ % rounds_between_lotteries == 0;
     std::vector<Candidate> candidates;
     broadcasts_in_mail_ = 0;
+    in_mail_under_.clear();
+    if (shard.broadcasts) {
+        for (const auto& broadcast : shard.broadcasts->pending) in_mail_under_.emplace(broadcast.prefix, 0);
+    }
     // False if it needs no turn. One at which an input or a timer waits counts for half.
     const auto consider = [&](const std::string& name, bool is_waited_at) {
         const Process* const process = shard.processes.find_to_read(name);
@@ -95,7 +99,7 @@ std::vector<Planner::Candidate> Planner::find_candidates(ShardState& shard, cons
         const Duration used = is_lottery ? Duration{} : time_used_by(*process, accounts) / (is_waited_at ? 2 : 1);
         candidates.push_back({used, hash64(name, rounds_) >> 1U | std::uint64_t{!is_waited_at} << 63U, name,
                               ties == nullptr ? 0 : ties->first_unsent_weight()});
-        if (ties != nullptr) broadcasts_in_mail_ += std::min<std::size_t>(ties->broadcasts_in_mail, fewest_members);
+        if (ties != nullptr && ties->broadcasts_in_mail != 0) count_broadcasts_in_mail(name, ties->broadcasts_in_mail);
         return true;
     };
     for (auto name = shard.waited_at.begin(); name != shard.waited_at.end() && candidates.size() < most_candidates;)
@@ -121,14 +125,24 @@ void Planner::name_members(std::vector<Candidate> candidates, Agenda& agenda) co
     }
 }
 
-// Each receiver that is told to wait keeps its own copy. While many do, further broadcasts stay pending, and in the end
-// press their senders.
-std::size_t Planner::room_for_broadcasts(const ShardState& shard) const {
+void Planner::count_broadcasts_in_mail(ByteView process, std::size_t count) {
+    const std::size_t counted = std::min(count, fewest_members);
+    broadcasts_in_mail_ += counted;
+    for (auto& [prefix, copies] : in_mail_under_) copies += has_prefix(process, prefix) ? counted : 0;
+}
+
+// Each receiver that is told to wait keeps its own copy. While many do, further broadcasts to them stay pending, and in
+// the end press their senders. Those to other processes go on, until the copies could fill the room.
+std::size_t Planner::room_for_broadcasts(const ShardState& shard, ByteView prefix) const {
     constexpr std::size_t most_bytes = 64 * limits::mib;
     constexpr std::size_t most_copies = 1024;
     std::size_t each = sizeof(Ties);
     for (const auto& broadcast : shard.broadcasts->pending) each = std::max(each, broadcast.message.size());
-    return broadcasts_in_mail_ >= std::min(most_copies, most_bytes / each) ? 0 : most_bytes / each;
+    const auto own = in_mail_under_.find(prefix);
+    const bool counts_all = own == in_mail_under_.end() || shard.awaiting_tick.size() >= most_bytes / each;
+    return (counts_all ? broadcasts_in_mail_ : own->second) >= std::min(most_copies, most_bytes / each)
+               ? 0
+               : most_bytes / each;
 }
 
 void Planner::plan(ShardState& shard, const TimeAccounts& accounts, WallTime at, Buffer& out) {
@@ -151,9 +165,10 @@ void Planner::plan(ShardState& shard, const TimeAccounts& accounts, WallTime at,
     if (shard.broadcasts) {
         const Duration age = shard.now - shard.broadcasts->pending.front().arrived;
         const std::size_t most = pace_.runs(age, patience_of_broadcasts);
-        is_behind |= has_old_rules ? old_.share_out_broadcasts(shard, at, most, agenda)
-                                   : share_out_broadcasts(shard, at, std::min(most, room_for_broadcasts(shard)),
-                                                          most_waiting, agenda.bounds.broadcasts.shares);
+        const auto most_under = [&](ByteView prefix) { return std::min(most, room_for_broadcasts(shard, prefix)); };
+        is_behind |= has_old_rules
+                         ? old_.share_out_broadcasts(shard, at, most, agenda)
+                         : share_out_broadcasts(shard, at, most_under, most_waiting, agenda.bounds.broadcasts.shares);
     }
     pace_.on_asked(at, shard.now, is_behind);
     if (agenda.last_timer || !agenda.backlogs.empty() || agenda.calls_roll ||

@@ -2,6 +2,8 @@
 // execution but through the log.
 #pragma once
 
+#include <map>
+
 #include "runtime/flow/agenda.hpp"
 #include "runtime/flow/tick_pace.hpp"
 #include "runtime/protocol_10/ticks.hpp"
@@ -41,7 +43,8 @@ private:
     [[nodiscard]] WallTime next_other_work(ShardState& shard) const;
     std::vector<Candidate> find_candidates(ShardState& shard, const TimeAccounts& accounts);
     void name_members(std::vector<Candidate> candidates, Agenda& agenda) const;
-    [[nodiscard]] std::size_t room_for_broadcasts(const ShardState& shard) const;
+    [[nodiscard]] std::size_t room_for_broadcasts(const ShardState& shard, ByteView prefix) const;
+    void count_broadcasts_in_mail(ByteView process, std::size_t count);
 
     TickPace pace_;
     std::uint64_t insertions_ = 0;
@@ -50,7 +53,8 @@ private:
     std::size_t members_ = fewest_members;
     std::uint64_t rounds_ = 0;
     std::string last_candidate_;
-    std::size_t broadcasts_in_mail_ = 0;  // Of the latest candidates.
+    std::size_t broadcasts_in_mail_ = 0;                             // Of the latest candidates.
+    std::map<std::string, std::size_t, std::less<>> in_mail_under_;  // The same, by each pending broadcast's prefix.
     protocol_10::Planner old_;
 };
 

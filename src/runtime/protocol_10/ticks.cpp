@@ -100,7 +100,8 @@ void Planner::name_backlogs(ShardState& shard, Agenda& agenda) {
 bool Planner::share_out_broadcasts(const ShardState& shard, WallTime at, std::size_t most, Agenda& agenda) const {
     const std::size_t runs = affordable(TickWork::broadcasts);
     if (!has_untried_broadcast(shard)) agenda.bounds.broadcasts.early.allowed = runs;
-    return runtime::share_out_broadcasts(shard, at, most, runs, agenda.bounds.broadcasts.shares);
+    return runtime::share_out_broadcasts(
+        shard, at, [&](ByteView /*prefix*/) { return most; }, runs, agenda.bounds.broadcasts.shares);
 }
 
 WallTime next_backlog(ShardState& shard) {
