@@ -121,8 +121,8 @@ void Control::inherit_erasures(std::vector<LedgerEntry> entries, std::function<v
     plane_->errands().inherit_erasures(std::move(entries), std::move(done));
 }
 
-void Control::drain(Duration limit, std::function<void()> done) {
-    plane_->drain(limit, std::move(done));
+void Control::drain(Duration patience, std::function<void()> done) {
+    plane_->drain(patience, std::move(done));
 }
 
 }  // namespace tandem

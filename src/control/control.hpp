@@ -110,8 +110,9 @@ public:
     void inherit_erasures(std::vector<LedgerEntry> entries, std::function<void()> done);
 
     // Moves every copy off this box ahead of a stop. Ends when that is done, when it cannot be done (too few boxes
-    // would be left, or the cluster is out of reach), or at the limit. The box serves again once it is restarted.
-    void drain(Duration limit, std::function<void()> done);
+    // would be left, or the cluster is out of reach), or when it stands still (see Departure).
+    // The box serves again once it is restarted.
+    void drain(Duration patience, std::function<void()> done);
 
 private:
     class Plane;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "cluster/map/map.hpp"
@@ -22,14 +23,18 @@ public:
 
     explicit Departure(BoxId self) : self_(self) {}
 
-    // Returns the boxes to tell, whose `on_box_leaving` should then be called.
-    std::vector<BoxId> begin(const MapPtr& map, Instant now, Duration limit);
+    // Returns the boxes to tell, whose `on_box_leaving` should then be called. The drain is given up once no copy has
+    // left this box for as long as `patience`, or ten times that while one is on its way.
+    std::vector<BoxId> begin(const MapPtr& map, Instant now, Duration patience);
     void on_box_leaving(BoxId box, std::uint64_t incarnation) { leaving_[box] = incarnation; }
     void on_drain_refused() { deadline_ = {}; }
     // Only after `begin`.
     Next next(const Facts& facts, Instant now);
+    // Of this box, if the map that `next` last saw showed it as draining.
+    [[nodiscard]] std::optional<std::size_t> copies_left() const { return copies_left_; }
 
 private:
+    void note_progress(const Map& map, Instant now);
     [[nodiscard]] bool is_leaving(const Map& map, BoxId box) const;
     [[nodiscard]] Instant time_to_ask(const Map& map) const;
     [[nodiscard]] bool drain_can_help(const Facts& facts) const;
@@ -37,7 +42,12 @@ private:
     BoxId self_;
     std::map<BoxId, std::uint64_t> leaving_;  // With the incarnation that said so.
     Instant began_;
+    Duration patience_{};
+    Instant progressed_;
     Instant deadline_;
+    std::uint64_t counted_version_ = 0;  // Of the map.
+    std::optional<std::size_t> copies_left_;
+    std::size_t fewest_copies_ = SIZE_MAX;
     Instant needs_map_by_;
     bool asked_ = false;
 };

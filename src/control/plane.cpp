@@ -180,11 +180,11 @@ void Control::Plane::status(std::function<void(std::string)> done) {
     loop_.post([this, done = std::move(done)] { errands_.status(view(), done); });
 }
 
-void Control::Plane::drain(Duration limit, std::function<void()> done) {
-    post([this, limit, done = std::move(done)] {
+void Control::Plane::drain(Duration patience, std::function<void()> done) {
+    post([this, patience, done = std::move(done)] {
         if (!on_map_) return done();
         on_drained_.push_back(done);
-        for (const BoxId box : departure_.begin(agent_.newest(), steady_now(), limit)) {
+        for (const BoxId box : departure_.begin(agent_.newest(), steady_now(), patience)) {
             links_.send(box, control_frame::Leaving{incarnation_});
         }
         links_.flush();
@@ -441,6 +441,8 @@ void Control::Plane::depart(Instant now) {
         };
         desk_.submit(change::DrainBox{config_.boxes[config_.self].name}, on_answer, now);
     } else if (next == Departure::Next::leave) {
+        if (const auto copies = departure_.copies_left())
+            spdlog::warn("stopping before the drain has ended, with copies of {} shards still here", *copies);
         for (const auto& done : std::exchange(on_drained_, {})) done();
     }
 }

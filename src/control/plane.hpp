@@ -32,7 +32,7 @@ public:
     [[nodiscard]] Instant answered_ping(BoxId box) const { return answered_pings_[box].load(); }
     void change(change::Any change, std::function<void(ChangeResult)> done, ChangeTerms terms);
     void status(std::function<void(std::string)> done);
-    void drain(Duration limit, std::function<void()> done);
+    void drain(Duration patience, std::function<void()> done);
 
     [[nodiscard]] std::uint64_t incarnation() const { return incarnation_; }
     void note_shards_time(WallTime time);

@@ -23,7 +23,7 @@
 namespace tandem {
 namespace {
 
-constexpr std::chrono::seconds longest_drain{60};
+constexpr std::chrono::seconds patience_of_a_drain{60};
 constexpr timespec trimmer_interval{2, 0};
 constexpr rlim_t usual_descriptors = 16384;
 
@@ -88,7 +88,7 @@ int run_host(const BoxConfig& config, const std::filesystem::path& data) {
     }
     if (signal == SIGTERM) {
         spdlog::info("draining before the stop; a second signal stops at once");
-        control.drain(longest_drain, [] { ::kill(::getpid(), SIGINT); });
+        control.drain(patience_of_a_drain, [] { ::kill(::getpid(), SIGINT); });
         ::sigwait(&stop_signals, &signal);
     }
     control.stop();

@@ -43,6 +43,29 @@ TEST_F(DepartureTest, GivesUpAtTheLimit) {
     EXPECT_EQ(after(1s), Next::leave);
 }
 
+TEST_F(DepartureTest, WaitsForAsLongAsCopiesLeave) {
+    map->boxes[3].state = BoxState::draining;
+    map->shards.assign(5, {.line_ups = {{Epoch{}, {{3, true}}}}});
+    for (std::size_t shard = 0; shard < 4; ++shard) {
+        map->shards[shard].line_ups = {{Epoch{}, {{4, true}}}};
+        ++map->version;
+        EXPECT_EQ(after(20s), Next::wait) << shard;
+    }
+    ++map->version;
+    EXPECT_EQ(after(29s), Next::wait);
+    EXPECT_EQ(after(1s), Next::leave);
+    EXPECT_EQ(departure.copies_left(), 1);
+}
+
+TEST_F(DepartureTest, WaitsLongerForACopyThatIsOnItsWay) {
+    map->boxes[3].state = BoxState::draining;
+    map->shards.assign(1, {.line_ups = {{Epoch{}, {{3, true}, {4, false}}}}});
+    ++map->version;
+    EXPECT_EQ(after(0s), Next::wait);
+    EXPECT_EQ(after(299s), Next::wait);
+    EXPECT_EQ(after(1s), Next::leave);
+}
+
 TEST_F(DepartureTest, LeavesAtOnceWhenTooManyOthersStopToo) {
     for (const BoxId box : {0, 1, 2, 4}) departure.on_box_leaving(box, 1);
     EXPECT_EQ(after(0s), Next::leave);

@@ -8,6 +8,8 @@ namespace tandem {
 namespace {
 
 struct Deployers : testing::Test, Rig {
+    explicit Deployers(std::uint32_t shards = 1) : Rig({}, shards) {}
+
     // Its check is refused.
     void deploy() {
         deployer.deploy({.module = next}, [this](const DeployResult& ended) { results.push_back(ended.kind); });
@@ -60,6 +62,57 @@ TEST_F(Deployers, BeginNoDeployWhoseCheckHasLapsed) {
     answer(renewal.id, answer::NotFound{});
     EXPECT_THAT(results, testing::ElementsAre(DeployResult::Kind::unknown));
     EXPECT_EQ(agreed.modules.deploying, "");
+}
+
+// Each of eight shards has twenty slices to check.
+struct LongChecks : Deployers {
+    LongChecks() : Deployers(8) {
+        deployer.deploy({.module = next, .consent = {.is_wanted = [this] { return is_wanted; }}},
+                        [this](const DeployResult& ended) { results.push_back(ended.kind); });
+    }
+
+    // Answers the first pass's open requests, but for those to `crashed`. Returns how many there were.
+    std::size_t commit(std::optional<ShardId> crashed = {}) {
+        std::size_t asked = 0;
+        for (const SentRequest& request : sent()) {
+            is_bound |= request.is<request::Check>();
+            if (!request.is<request::DryCheck>() || request.shard == crashed) continue;
+            ++asked;
+            ++slices_done[request.shard] < slices ? answer(request.id, answer::Unfinished{})
+                                                  : answer(request.id, answer::Modules{ModuleHash{1}});
+        }
+        return asked;
+    }
+
+    static constexpr int slices = 20;
+    std::array<int, 8> slices_done{};
+    bool is_wanted = true;
+    bool is_bound = false;
+};
+
+TEST_F(LongChecks, GoOnSideBySideAfterAFewSlices) {
+    EXPECT_EQ(commit(), 1);
+    EXPECT_EQ(commit(), 2);
+    int commits = 2;
+    while (commit() != 0) ++commits;
+    EXPECT_THAT(slices_done, testing::Each(slices));
+    EXPECT_TRUE(is_bound);
+    EXPECT_LE(commits, 2 * slices + 4);  // The rig's map has no boxes, so four shards go at a time.
+}
+
+TEST_F(LongChecks, StandStillWhileAShardThatMayHaveCrashedIsSilent) {
+    for (int each = 0; each < 5; ++each) commit();
+    const std::array before = slices_done;
+    for (int each = 0; each < slices; ++each) commit(0);
+    for (std::size_t shard = 0; shard < before.size(); ++shard) EXPECT_LE(slices_done[shard], before[shard] + 4);
+}
+
+TEST_F(LongChecks, EndAndBindNoShardOnceTheirClientHasLeft) {
+    for (int each = 0; each < 5; ++each) commit();
+    is_wanted = false;
+    commit();
+    EXPECT_THAT(sent(), testing::IsEmpty());
+    EXPECT_THAT(results, testing::ElementsAre(DeployResult::Kind::unknown));
 }
 
 // The map has granted a deploy whose own gateway had given up.

@@ -40,16 +40,13 @@ public:
     Rollout(Deployer& deployer, DeployOrder order, Done done)
         : deployer_(deployer), order_(std::move(order)), hash_(hash_of_module(order_.module)), done_(std::move(done)) {}
 
-    // The first pass goes in waves that double, since a hook that crashes restarts the nodes of each shard that tries
-    // it. The second binds the shards, so processes may be waiting. It is quick, and tries only what has changed since.
+    // The first pass is wary, since a hook that crashes restarts the nodes of each shard that tries it.
     void check() {
-        const ShardId shards = deployer_.dispatcher_.calls().shard_count();
-        const ShardId end = is_binding_ ? shards : std::min<ShardId>(2 * checked_ + 1, shards);
-        std::vector<ShardId> wave;
-        while (checked_ < end) wave.push_back(checked_++);
-        const request::Check check{hash_, order_.drops};
-        ask(wave, is_binding_ ? request::Any(check) : request::DryCheck{check}, &Rollout::on_checked,
-            is_binding_ ? Haste::all_at_once : Haste::few_for_each_box);
+        gateway::ask_shards_warily(
+            deployer_.dispatcher_.calls(), request::DryCheck{{hash_, order_.drops}},
+            [this](ShardId /*shard*/, const answer::Any& answer) { take(answer); },
+            [self = shared_from_this()](const std::vector<ShardId>& silent) { self->on_checked(silent.size()); },
+            [this] { return !refusal_ && order_.consent.is_wanted(); });
     }
 
     // `map` names the module as deploying.
@@ -63,6 +60,14 @@ public:
     }
 
 private:
+    // The second pass binds the shards, so processes may be waiting. It is quick, and tries only what has changed
+    // since.
+    void bind() {
+        std::vector<ShardId> unbound;
+        while (bound_ < deployer_.dispatcher_.calls().shard_count()) unbound.push_back(bound_++);
+        ask(unbound, request::Check{hash_, order_.drops}, &Rollout::on_checked, Haste::all_at_once);
+    }
+
     void ask_to_prepare() {
         const request::Prepare prepare{hash_, version_, order_.drops};
         ask_all(is_conditional_ ? request::Any(request::PrepareIfFit{prepare, began_}) : prepare,
@@ -75,6 +80,12 @@ private:
             turning_back_ = {began_, std::ranges::count(modules.known, hash_) != 0};
     }
 
+    void take(const answer::Any& answer) {
+        if (const auto* refused = std::get_if<answer::Refused>(&answer)) refusal_ = refused->detail;
+        if (const auto* modules = std::get_if<answer::Modules>(&answer)) note(*modules);
+        has_lapsed_ |= std::holds_alternative<answer::NotFound>(answer);
+    }
+
     void ask_all(const request::Any& request, void (Rollout::*next)(std::size_t silent)) {
         ask(gateway::every_shard(deployer_.dispatcher_.calls()), request, next);
     }
@@ -83,11 +94,7 @@ private:
              Haste haste = Haste::few_for_each_box) {
         gateway::ask_shards(
             deployer_.dispatcher_.calls(), shards, request,
-            [this](ShardId /*shard*/, const answer::Any& answer) {
-                if (const auto* refused = std::get_if<answer::Refused>(&answer)) refusal_ = refused->detail;
-                if (const auto* modules = std::get_if<answer::Modules>(&answer)) note(*modules);
-                has_lapsed_ |= std::holds_alternative<answer::NotFound>(answer);
-            },
+            [this](ShardId /*shard*/, const answer::Any& answer) { take(answer); },
             [self = shared_from_this(), next](const std::vector<ShardId>& silent) { (*self.*next)(silent.size()); },
             haste);
     }
@@ -136,16 +143,15 @@ private:
     void renew_checks() {
         renewed_ = deployer_.dispatcher_.calls().now();
         std::vector<ShardId> shards = gateway::every_shard(deployer_.dispatcher_.calls());
-        shards.resize(checked_);
+        shards.resize(bound_);
         ask(shards, request::KeepCheck{hash_}, &Rollout::check_on_or_begin);
     }
 
     void check_again() {
         is_binding_ = true;
-        checked_ = 0;
         running_.clear();
         renewed_ = deployer_.dispatcher_.calls().now();
-        check();
+        bind();
     }
 
     void on_checked(std::size_t silent) {
@@ -156,7 +162,10 @@ private:
 
     void check_on_or_begin(std::size_t silent) {
         if (has_lapsed_) return call_off({Kind::unknown, has_lapsed});
-        if (!refusal_ && silent == 0 && checked_ < deployer_.dispatcher_.calls().shard_count()) return check();
+        if (!order_.consent.is_wanted())
+            return call_off({Kind::unknown, "nothing has switched, because the deploy is no longer wanted"});
+        if (is_binding_ && !refusal_ && silent == 0 && bound_ < deployer_.dispatcher_.calls().shard_count())
+            return bind();
         if (is_outdated())
             return call_off({Kind::outdated, "this box has not yet heard of the latest deploy: try again"});
         if (refusal_) return refuse_unless_begun();
@@ -246,7 +255,7 @@ private:
     DeployOrder order_;
     ModuleHash hash_;
     Done done_;
-    ShardId checked_ = 0;  // The shards below have been asked.
+    ShardId bound_ = 0;  // The second pass has asked the shards below.
     bool is_binding_ = false;
     Instant renewed_;
     bool has_lapsed_ = false;

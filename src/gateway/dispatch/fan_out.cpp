@@ -25,17 +25,31 @@ struct FanOut final : Caller, std::enable_shared_from_this<FanOut> {
     std::size_t most_at_once = 0;
     std::deque<std::uint64_t> unfinished;  // Their tags.
 
+    // The rest is for a wary one.
+    struct Open {
+        std::uint64_t tag = 0;
+        std::size_t answers_before = 0;
+    };
+    std::function<bool()> goes_on;
+    std::size_t answers = 0;
+    std::vector<Open> open;  // Oldest first.
+
+    [[nodiscard]] std::uint64_t tag_of(ShardId shard) const {
+        return std::uint64_t{calls.shard_count()} << 32U | shard;
+    }
     void ask(const std::vector<ShardId>& shards) {
         request::Any request;
         wire::for_each_frame<request::Any>(encoded.view(), [&](const auto& frame) { request = frame; });
         waiting += shards.size();
-        for (const ShardId shard : shards)
-            calls.call(shard, request, shared_from_this(), std::uint64_t{calls.shard_count()} << 32U | shard);
+        for (const ShardId shard : shards) {
+            if (goes_on) open.push_back({tag_of(shard), answers});
+            calls.call(shard, request, shared_from_this(), tag_of(shard));
+        }
     }
     void on_answer(std::uint64_t tag, const answer::Any& answer) override {
         std::holds_alternative<answer::Unfinished>(answer) ? unfinished.push_back(tag)
                                                            : take(static_cast<ShardId>(tag), answer);
-        count_one();
+        count_one(tag);
     }
     void ask_heirs(std::uint64_t tag) {
         ask(calls.layout().heirs_of(static_cast<ShardId>(tag), static_cast<std::uint32_t>(tag >> 32U)));
@@ -47,18 +61,44 @@ struct FanOut final : Caller, std::enable_shared_from_this<FanOut> {
         } else {
             silent.push_back(static_cast<ShardId>(tag));
         }
-        count_one();
+        count_one(tag);
     }
-    void count_one() {
+    void count_one(std::uint64_t tag) {
         --waiting;
-        while (!unfinished.empty() && waiting < most_at_once) {
+        ++answers;
+        std::erase_if(open, [&](const Open& call) { return call.tag == tag; });
+        go_on();
+    }
+    void go_on() {
+        if (!goes_on) {
+            ask_unfinished(most_at_once);
+        } else if (silent.empty() && !has_late_answer()) {
+            goes_on() ? ask_unfinished(std::min(answers + 1, most_at_once)) : give_up();
+        }
+        if (waiting == 0) done(std::move(silent));
+    }
+    [[nodiscard]] bool has_late_answer() const {
+        constexpr std::size_t slices_of_lead = 4;
+        const std::size_t working = std::min(waiting + unfinished.size(), most_at_once);
+        return !open.empty() && answers - open.front().answers_before > slices_of_lead * working;
+    }
+    void give_up() {
+        for (const std::uint64_t tag : unfinished) silent.push_back(static_cast<ShardId>(tag));
+    }
+    void ask_unfinished(std::size_t at_once) {
+        while (!unfinished.empty() && waiting < at_once) {
             const std::uint64_t tag = unfinished.front();
             unfinished.pop_front();
             ask_heirs(tag);
         }
-        if (waiting == 0) done(std::move(silent));
     }
 };
+
+// A slice takes each of a shard's copies about a twentieth of the time until the next.
+std::size_t few_for_each_box(const Calls& calls) {
+    constexpr std::size_t shards_for_each_box = 4;
+    return shards_for_each_box * (calls.map() ? std::max<std::size_t>(calls.map()->boxes.size(), 1) : 1);
+}
 
 }  // namespace
 
@@ -94,15 +134,24 @@ std::string explain_unended_split(ShardId shard) {
 void ask_shards(Calls& calls, const std::vector<ShardId>& shards, const request::Any& request,
                 std::function<void(ShardId, const answer::Any&)> on_answer,
                 std::function<void(std::vector<ShardId>)> on_done, Haste haste) {
-    // A slice takes each of a shard's copies about a twentieth of the time until the next.
-    constexpr std::size_t shards_for_each_box = 4;
-    const std::size_t boxes = calls.map() ? std::max<std::size_t>(calls.map()->boxes.size(), 1) : 1;
     if (shards.empty()) return on_done({});
     const auto fan_out = std::make_shared<FanOut>(calls, request);
     fan_out->take = std::move(on_answer);
     fan_out->done = std::move(on_done);
-    fan_out->most_at_once = haste == Haste::all_at_once ? most_shards : shards_for_each_box * boxes;
+    fan_out->most_at_once = haste == Haste::all_at_once ? most_shards : few_for_each_box(calls);
     fan_out->ask(shards);
+}
+
+void ask_shards_warily(Calls& calls, const request::Any& request,
+                       std::function<void(ShardId, const answer::Any&)> on_answer,
+                       std::function<void(std::vector<ShardId>)> on_done, std::function<bool()> goes_on) {
+    const auto fan_out = std::make_shared<FanOut>(calls, request);
+    fan_out->take = std::move(on_answer);
+    fan_out->done = std::move(on_done);
+    fan_out->goes_on = std::move(goes_on);
+    fan_out->most_at_once = few_for_each_box(calls);
+    for (const ShardId shard : every_shard(calls)) fan_out->unfinished.push_back(fan_out->tag_of(shard));
+    fan_out->go_on();
 }
 
 }  // namespace tandem::gateway

@@ -20,7 +20,13 @@ enum class Haste : bool { few_for_each_box, all_at_once };
 void ask_shards(Calls& calls, const std::vector<ShardId>& shards, const request::Any& request,
                 std::function<void(ShardId, const answer::Any&)> on_answer,
                 std::function<void(std::vector<ShardId> silent)> on_done, Haste haste = Haste::few_for_each_box);
-// The same, for a request whose answers nobody awaits.
+// Asks every shard, for a long job that may crash the nodes that try it. One shard begins, and each answer lets one
+// more work at a time, up to a few for each box. While one shard's answer is late, the others do only a few more
+// slices, and if it never comes they stop. Once `goes_on` is false, the unfinished shards count as silent.
+void ask_shards_warily(Calls& calls, const request::Any& request,
+                       std::function<void(ShardId, const answer::Any&)> on_answer,
+                       std::function<void(std::vector<ShardId> silent)> on_done, std::function<bool()> goes_on);
+// As `ask_shards`, for a request whose answers nobody awaits.
 void tell_shards(Calls& calls, const std::vector<ShardId>& shards, const request::Any& request);
 
 // Whether the map shows the shard as a parent or a child in a split that has not ended. It then takes inputs, but may

@@ -58,19 +58,19 @@ std::string limits_text(const json::value& token) {
 }  // namespace
 
 void deploy(Session& session, const std::filesystem::path& module, const DeployOptions& options) {
-    const rest::Response response = session.change({"POST",
-                                                    "/v1/deploy" + query_of(options),
-                                                    os::read_file(module),
-                                                    {{"Content-Type", "application/octet-stream"}}});
+    const rest::Response response = session.long_change({"POST",
+                                                         "/v1/deploy" + query_of(options),
+                                                         os::read_file(module),
+                                                         {{"Content-Type", "application/octet-stream"}}});
     report_deploy(session, response, options, fmt::format("Deployed {} as", module.filename().string()));
 }
 
 // The check names the module, so that a request which has to be repeated does not roll forward again.
 void rollback(Session& session, const DeployOptions& options) {
-    rest::Response response = session.change({"POST", "/v1/rollback" + query_of({options.drops, true})});
+    rest::Response response = session.long_change({"POST", "/v1/rollback" + query_of({options.drops, true})});
     if (!options.only_check) {
         const std::string module = text_at(response.json(), "module");
-        response = session.change({"POST", fmt::format("/v1/rollback{}&to={}", query_of(options), module)});
+        response = session.long_change({"POST", fmt::format("/v1/rollback{}&to={}", query_of(options), module)});
     }
     report_deploy(session, response, options, "Rolled back to");
 }

@@ -108,10 +108,10 @@ rest::Response Session::command(const rest::Request& request) {
     return response;
 }
 
-rest::Response Session::change(const rest::Request& request) {
+rest::Response Session::change(const rest::Request& request, Duration each_try) {
     constexpr unsigned pending = 202;
     status();
-    rest::Response response = client_.command(request, std::chrono::seconds(15));
+    rest::Response response = client_.command(request, each_try);
     if (response.status == pending) complain("pending: " + response.problem());
     if (response.ok()) return response;
     const char* const doubt = "\nAn earlier try was not confirmed, but may be what made this change.";

@@ -34,7 +34,9 @@ public:
     rest::Response command(const rest::Request& request);
     // For a change that takes time, or that a repeat would find already made: a live box is found first, then given
     // time to answer. If the change is only pending, it says so and returns.
-    rest::Response change(const rest::Request& request);
+    rest::Response change(const rest::Request& request, Duration each_try = std::chrono::seconds(15));
+    // For one that another box would begin from its start. A box that lives gets the whole timeout.
+    rest::Response long_change(const rest::Request& request) { return change(request, timeout()); }
 
     // For a command that outlasts a change of keys, tokens or boxes. False, with no change, if the file cannot be read.
     bool reread_cluster_file();
