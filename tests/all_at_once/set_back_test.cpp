@@ -89,7 +89,7 @@ TEST_F(EmptiedShard, GetsTheQueuesOfRefusalsAndTheCountOfRestores) {
     ask_all(request::RaiseStamps{2 * stamps_per_restore});
     const std::string earlier = keep_refusals_of("earlier");
     expect_to_catch_up(1);
-    for (const std::string& queue : {earlier, keep_refusals_of("later")}) {
+    for (const std::string& queue : {earlier, keep_refusals_of("later"), std::string("historian")}) {
         ask_all(request::ReadBacklog{.consumer = queue}, [](const answer::Any& answer) {
             ASSERT_TRUE(std::holds_alternative<answer::Backlog>(answer));
             EXPECT_EQ(std::get<answer::Backlog>(answer).latest / stamps_per_restore, 2);

@@ -96,6 +96,27 @@ TEST(Twins, SkipNoRecordForAnIdOfTheFoldersThatTheyWereCopiedFrom) {
     EXPECT_THAT(historian.read(cluster, 2), ElementsAre("reset", "1"));
 }
 
+TEST(ReturningReaders, WhoStoreNoIdAreToldOfWhatCopiedFoldersMayRepeat) {
+    namespace fs = std::filesystem;
+    TestCluster cluster({.module = TALKERS, .boxes = 3});
+    cluster.client().ask({"PUT", "/v1/consumers/all", R"({"prefix":"talker/"})"});
+    have_all_say(cluster, 1, {});
+    cluster.stop_all();
+    const TempFolder aside;
+    for (const BoxId box : cluster.boxes()) {
+        fs::rename(cluster.data(box), aside / cluster.name(box));
+        fs::copy(aside / cluster.name(box), cluster.data(box), fs::copy_options::recursive);
+    }
+    cluster.start_all();
+    cluster.wait_healthy(patience);
+    have_all_say(cluster, 1, {});
+    ReturningReader ledger{"/v1/consumers/all/output?"};
+    for (int count = 1; count <= 2; ++count) {
+        ASSERT_THAT(ledger.read(cluster, 1), ElementsAre(std::to_string(count)));
+        EXPECT_EQ(ledger.data.find("perhaps_repeated") != std::string::npos, count == 1) << count;
+    }
+}
+
 TEST(ReturningReaders, AreNotResetByAChangeOfModeInABlackout) {
     TestCluster cluster({.module = TALKERS, .boxes = 3});
     cluster.client().ask({"PUT", "/v1/consumers/all", R"({"prefix":"talker/"})"});

@@ -4,6 +4,7 @@
 
 #include "gateway/sign_on/provider.hpp"
 #include "gateway/sign_on/provider_watch.hpp"
+#include "gateway/sign_on/signed_token.hpp"
 #include "sign_on_fixture.hpp"
 #include "speaker.hpp"
 #include "tally.hpp"
@@ -38,6 +39,20 @@ TEST_F(SignOn, NamesNobodyByWhatTheyCouldHaveMadeUp) {
     ASSERT_EQ(cluster.tandem({"login", "remove"}).status, 0);
     ASSERT_EQ(set_login().status, 0);
     EXPECT_EQ(caller_with({{"preferred_username", "chief"}}).json().at("name"), "user:s1+all");
+}
+
+// No new setting lacks a name claim, but those that 0.7.0 made do.
+TEST_F(SignOn, ASettingWithNoNameClaimTakesTheFirstNameThatATokenHas) {
+    const Login login{.terms = {.issuer = provider.issuer(), .audience = "tandem"}, .roles = {{.group = "all"}}};
+    const Provider keys = gateway::discover_provider(provider.issuer(), "", {});
+    const auto name_in = [&](const boost::json::object& claims) {
+        return gateway::verify_signed_token(provider.mint("s1+all", {{"claims", claims}}), login, keys,
+                                            std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now()))
+            .name;
+    };
+    EXPECT_EQ(name_in({{"preferred_username", "ann"}, {"email", "a@b"}}), "user:ann");
+    EXPECT_EQ(name_in({{"preferred_username", nullptr}, {"email", "zoë@example.com"}}), "user:zoë@example.com");
+    EXPECT_EQ(name_in({{"preferred_username", nullptr}, {"email", "a@b"}, {"email_verified", false}}), "user:s1+all");
 }
 
 TEST(Scopes, OneThatTheProviderAddsLaterIsNotAskedFor) {

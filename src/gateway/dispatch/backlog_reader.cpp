@@ -146,7 +146,10 @@ void BacklogReader::open() {
     if (!after_) {
         // It relies on its acknowledgements, which a restore or a recovery may have undone.
         delivered_ = acknowledged_;
-        const Stamp seen = std::max(last_before_restore(latest_), ancestry_.last_before_loss());
+        // The map does not say which of its cold starts was the one from copied folders.
+        const bool began_on_copies = calls_.map()->since_10().start_on_copies != 0;
+        const Stamp seen = std::max(last_before_restore(latest_),
+                                    began_on_copies ? ancestry_.last_before_present() : ancestry_.last_before_loss());
         if (seen != 0) perhaps_seen_ = StreamPosition::last_at(seen);
     }
     if (delivered_ > acknowledged_) remind_at_ = calls_.now() + reminder_interval;

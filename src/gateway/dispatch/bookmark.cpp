@@ -20,9 +20,10 @@ Stamp last_good_stamp(const LoggedBranch& ancestor, Stamp left_at) {
 
 void Ancestry::add(const LoggedBranches& of_shard) {
     for (std::size_t next = 1; next < of_shard.size(); ++next) {
-        if (const LoggedBranch& left = of_shard[next - 1];
-            of_shard[next].branch.follows_loss && left.state == State::own)
-            last_before_loss_ = std::max(last_before_loss_, left.shared_through);
+        const LoggedBranch& left = of_shard[next - 1];
+        if (left.state != State::own) continue;
+        last_before_present_ = std::max(last_before_present_, left.shared_through);
+        if (of_shard[next].branch.follows_loss) last_before_loss_ = std::max(last_before_loss_, left.shared_through);
     }
     if (!shared_) {
         shared_ = of_shard;

@@ -53,10 +53,12 @@ public:
     [[nodiscard]] std::optional<Provenance> provenance() const;
     // The records up to here are from before the latest accepted loss, which may have undone their acknowledgement.
     [[nodiscard]] Stamp last_before_loss() const { return last_before_loss_; }
+    [[nodiscard]] Stamp last_before_present() const { return last_before_present_; }
 
 private:
     std::optional<LoggedBranches> shared_;
     Stamp last_before_loss_ = 0;
+    Stamp last_before_present_ = 0;
 };
 
 // What the shards say of a consumer.
