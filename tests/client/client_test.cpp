@@ -237,10 +237,10 @@ TEST(Client, ReadersAreResetThoughAnOutputOnOlderDisksHasGrownPastThem) {
     ASSERT_EQ(cluster.records("meter/1", 5).size(), 5);
     const rest::Event reset = next_over_http();
     EXPECT_EQ(reset.name, "reset");
-    EXPECT_EQ(reset.data, R"({"after":2})");
-    EXPECT_EQ(next_over_http().id, 3);
+    EXPECT_EQ(reset.data, R"({"after":0})") << "the older disks cannot tell where the reader's era branched off";
+    EXPECT_EQ(next_over_http().id, 1);
     read(4, 1);
-    EXPECT_THAT(seen.at(0), Pair(3, true));
+    EXPECT_THAT(seen.at(0), Pair(1, true));
 }
 
 TEST(PlainReader, IsResetAfterEveryDiskWentBack) {
