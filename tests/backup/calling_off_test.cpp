@@ -1,8 +1,14 @@
 // A restored cluster is told what was called off after its backup, before it acts.
+#include <tandem/client.hpp>
 #include <thread>
 
 #include "backup/fixture.hpp"
 #include "support/settled.hpp"
+
+namespace dues {
+struct CallOff {};
+TANDEM_FIELDS(CallOff)
+}  // namespace dues
 
 namespace tandem::support {
 namespace {
@@ -35,6 +41,15 @@ TEST(CallingOff, ReachesEveryProcessBeforeItsTimerFires) {
     EXPECT_TRUE(
         eventually([&] { return post_as_library("c", ";held=saved").body.find("parked") != std::string::npos; }));
     EXPECT_TRUE(eventually([&] { return post_as_library("untold", "").status == 503; }));
+    const Access access{fresh.cluster_file().endpoints, fresh.cluster_file().token, fresh.cluster_file().ca};
+    Client(access, {.even_if_held = true}).call("invoice/d", dues::CallOff{});
+    {
+        Client head_end(access);
+        head_end.send("invoice/untold", dues::CallOff{});
+        for (const auto end = std::chrono::steady_clock::now() + 1s; std::chrono::steady_clock::now() < end;)
+            head_end.poll(100ms);
+        EXPECT_EQ(head_end.pending(), 1);
+    }
     for (const char* answer : {"saved", "duplicate"})
         EXPECT_THAT(fresh.tandem({"send", "invoice/told", "CallOff", "{}", "--key", "k"}),
                     AllOf(prints(answer), prints("held")));

@@ -72,6 +72,13 @@ class OddAnswers(unittest.TestCase):
         client.send("a/b", "Add")
         self.assertEqual(self.bearers, ["Bearer first", "Bearer second"])
 
+    def test_asks_a_held_cluster_to_save_its_inputs_only_if_it_is_told_to(self) -> None:
+        access = {"endpoints": [self.listen(lambda _: answer(b'{"status":"saved"}\n'))], "token": "t"}
+        for wish in (False, True):
+            with tandem.Client(access, heartbeat=60, silence=600, even_if_held=wish) as client:
+                client.send("a/b", "Add")
+        self.assertEqual(["held=saved" in each for each in self.accepted], [False, True])
+
     def test_spends_no_patience_on_its_tokens_rate(self) -> None:
         lines = [b'{"status":"unknown","taken":false,"over_rate":true}\n'] * 4 + [b'{"status":"saved"}\n']
         self.connect(lambda _: answer(lines.pop(0)), patience=1e-9).send("a/b", "Add")

@@ -46,12 +46,23 @@ std::string without_exponent(std::string_view number) {
     return std::string(number.substr(0, sign)).append(without_idle_zeros(digits));
 }
 
+bool is_large(std::string_view number) {
+    constexpr std::size_t fewest_digits = 8;
+    return number.size() > fewest_digits && number.find('.') >= fewest_digits;
+}
+
 struct Spelling {
     bool is_normalized = true;
     bool has_changed = false;
 
     std::uint64_t hash(std::string_view number, std::uint64_t place) {
         number = without_idle_zeros(number);
+        // The Java library marks a large float with either fraction, depending on its release.
+        if (constexpr std::string_view mark = ".0000000001";
+            is_normalized && is_large(number) && number.ends_with(mark)) {
+            has_changed = true;
+            return hash64(std::string(number.substr(0, number.size() - mark.size())) + ".5", place);
+        }
         const bool has_exponent = number.find_first_of("eE") != std::string_view::npos;
         if (!is_normalized || !(has_exponent || number == "-0")) return hash64(number, place);
         has_changed = true;

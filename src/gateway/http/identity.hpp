@@ -12,7 +12,7 @@ namespace tandem::gateway {
 // `sender` is mixed in if it is not empty. Throws a Refusal unless the text is JSON, or blank.
 struct JsonDigests {
     InputDigest by_value = 0;
-    InputDigest former = 0;  // As before protocol 8. It differs only if a number has an exponent, or is minus zero.
+    InputDigest former = 0;  // As before protocol 8. It differs only for a number that has several spellings.
 };
 JsonDigests digests_of_json(std::string_view message_name, std::string_view json, std::string_view sender = {});
 
