@@ -157,7 +157,8 @@ TEST(Language, ValuesThatOnlyLookAlikeAreNotCompared) {
     for (const char* sql : {"select paid as p from account order by p", "select max(prices.day) from account",
                             "select paid > '9' from account", "select paid in ('9.50') from account"})
         EXPECT_THAT(refusal_of(sql), HasSubstr("saved as text")) << sql;
-    for (const std::string mixed : {"read < opens", "read - opens > 0", "lag + read > opens * 1"})
+    for (const std::string mixed :
+         {"read < opens", "read - opens > 0", "lag + read > opens * 1", "lag - (lag - opens) < read"})
         EXPECT_THAT(refusal_of("select " + mixed + " from account"), HasSubstr("different clocks")) << mixed;
     EXPECT_THAT(refusal_of("select mode = supply from account"), HasSubstr("Supply"));
     EXPECT_EQ(refusal_of("select paid, count(paid), max(owner) from account where paid like '9%' and "

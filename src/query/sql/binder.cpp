@@ -124,7 +124,7 @@ Measure measure_of(Op op, const Expression& operation, const Measure& left, cons
     require_one_clock(operands[0], left, operands[1], right);
     std::optional<Measure> shared = shared_measure(left, right);
     if (!shared) refuse_unlike_units(operands[0], operands[1]);
-    if (op == Op::subtract && right.clock) shared->clock.reset();
+    if (op == Op::subtract && left.clock && right.clock) shared->clock.reset();
     return op == Op::divide ? Measure{} : *shared;
 }
 
