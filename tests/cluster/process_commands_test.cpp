@@ -174,6 +174,8 @@ TEST_F(Commands, AProducerPassesOnlyToTokensThatAreMadeToStandForItsOwner) {
     EXPECT_THAT(add("tally/a", 10, {"--token", third, "--key", "k"}), prints("duplicate, reply: {total: 11}"));
     EXPECT_THAT(send(make_token("fourth", {"--as", "first"}), "3"), prints("total: 13"));
     EXPECT_THAT(cluster.tandem({"token", "list"}), AllOf(prints("as first"), Not(prints("as second"))));
+    EXPECT_THAT(cluster.tandem({"token", "create", "fifth", "--as", "frist"}).err,
+                HasSubstr("no token is named frist"));
 }
 
 TEST_F(Commands, TakeAStarForAllNamesThatStartSo) {

@@ -55,6 +55,16 @@ std::string limits_text(const json::value& token) {
     return fmt::format("{}", fmt::join(limits, "; "));
 }
 
+// It cannot be refused: a token that is revoked, or that a restore has left behind, still owns its producers.
+void warn_unless_known(Session& session, const std::string& name) {
+    const json::value listed = session.ask({.target = "/v1/tokens"}).json();
+    const auto is_it = [&](const json::value& token) {
+        return text_at(token, "name") == name || text_at(token, "as") == name;
+    };
+    if (name == "admin" || std::ranges::any_of(list_at(listed, "tokens"), is_it)) return;
+    complain(fmt::format("no token is named {} now. Unless one was, the new token gets none of its producers", name));
+}
+
 }  // namespace
 
 void deploy(Session& session, const std::filesystem::path& module, const DeployOptions& options) {
@@ -77,6 +87,7 @@ void rollback(Session& session, const DeployOptions& options) {
 
 void create_token(Session& session, const TokenOptions& options) {
     require_in_module(session, options.prefix, options.messages);
+    if (!options.as.empty()) warn_unless_known(session, options.as);
     const bool is_narrow = !options.messages.empty() || !options.consumer.empty();
     const std::string_view usual_role = is_narrow || !options.priority.empty() || options.rate ? "send" : "read";
     json::object body{
