@@ -21,7 +21,7 @@ Neither asked whether the line-up had begun before the loss. If it began afterwa
 
 **Fix.** The record already was a date: the start of the epoch in which the box came back. A voter now counts its loss only against line-ups that began before that (`LostEntries`). It also dates a disk that it finds empty or cut short by itself, without a witness. From protocol 12 on the claimant takes the voter's word, and has no rule of its own for empty disks.
 
-For about one sync after a box returns, its disk has no record yet. It then looks exactly like one that took part in a commit and was emptied afterwards, so the claim must count it. `can_lose` now does so too, until the box has a complete copy of some shard.
+For about one sync after a box returns, its disk has no record yet. It then looks exactly like one that took part in a commit and was emptied afterwards, so the claim must count it. `can_lose` now does so too, until the box has a complete copy of some shard. Before the upgrade it counts the box until each of its copies is complete, since a box or a claim of 0.7.0 heeds no date. The first version forgot that, and a model testing it lost a shard amid a roll.
 
 | Not chosen | Why |
 |---|---|

@@ -9,6 +9,7 @@
 
 #include "cluster/map/offered_protocol.hpp"
 
+#include "base/protocol_12.hpp"
 #include "cluster/map/shard_edits.hpp"
 #include "cluster/tuning.hpp"
 
@@ -35,6 +36,7 @@ int slack_of(const Map& map, const ShardPlan& plan) {
 // claim after a blackout would take the loss for a new one (replication/repair/lost_entries.hpp).
 std::vector<bool> find_proven_disks(const Map& map) {
     std::vector<bool> is_proven(map.boxes.size());
+    if (map.protocol < since::voters_judge_their_disks) return is_proven;  // Each copy must then be complete itself.
     for (const ShardPlan& plan : map.shards) {
         for (const Member& member : plan.members()) is_proven[member.box] = is_proven[member.box] || member.complete;
     }
@@ -47,7 +49,7 @@ std::size_t spare_disks(const Map& map) {
     const auto may_be_bad = [&](Member member) {
         const Box& box = map.boxes[member.box];
         const bool has_returned = member.has_held || box.strikes > 0;  // A new box has had nothing to lose.
-        return box.serves() && has_returned && !is_proven[member.box];
+        return box.serves() && has_returned && !member.complete && !is_proven[member.box];
     };
     std::size_t most_bad = 0;
     for (const ShardPlan& plan : map.shards) {

@@ -1,5 +1,6 @@
 // A disk that was lost some time ago is no bad disk in a later blackout.
 #include "base/box_ids.hpp"
+#include "base/protocol_12.hpp"
 #include "cluster/health.hpp"
 #include "simulation/story.hpp"
 
@@ -98,6 +99,18 @@ TEST_P(EitherWay, ABlackoutMayTakeAsManyDisksAsTheStatusSaysWhileABadOneReturns)
         emptied.resize(health_of(story.cluster.map()).spare_boxes);
         expect_to_resume_from_a_blackout(story, emptied);
     }
+}
+
+TEST(MendedDisks, BeforeTheUpgradeTheStatusCountsOneUntilEachOfItsCopiesIsComplete) {
+    Options options = with_spares(2, with_boxes(5));
+    options.protocol = since::voters_judge_their_disks - 1;
+    Story story(options, busy);
+    return_with_a_bad_disk(story, Harm::emptied);
+    const auto is_complete = [](const ShardPlan& plan) { return plan.find(4) != nullptr && plan.find(4)->complete; };
+    ASSERT_TRUE(story.cluster.run_until([&] { return std::ranges::any_of(story.cluster.map().shards, is_complete); }));
+    ASSERT_FALSE(std::ranges::all_of(story.cluster.map().shards, is_complete));
+    EXPECT_EQ(health_of(story.cluster.map()).spare_boxes, 1U);
+    EXPECT_TRUE(story.cluster.run_until([&] { return health_of(story.cluster.map()).spare_boxes == 2; }));
 }
 
 TEST(MendedDisks, ANewBoxTakesNothingFromWhatCanBeLost) {
