@@ -34,14 +34,14 @@ TEST(Reviver, CopiesNothingFromAShardThatWasEmptiedWhileItWasBeingAsked) {
     EXPECT_FALSE(dispatcher.outbox().empty());
 }
 
-TEST(Reviver, GivesAConsumerItsStampsBeforeTheShardRunsAgain) {
+void expect_stamps_before_the_shard_runs(Protocol protocol) {
     Dispatcher dispatcher(2, 1000);
     std::array<Stamp, 2> latest{stamps_per_restore + 5, 0};
     std::optional<Stamp> when_caught_up;
     Reviver reviver(
         dispatcher, [&](const auto&... /*change*/) { when_caught_up = latest[1]; }, gather_no_erasures);
     Map map{.boxes = {{.state = BoxState::up}}, .shards = std::vector<ShardPlan>(2)};
-    map.protocol = since::revived_refusals - 1;
+    map.protocol = protocol;
     map.later.set_back = {{1, 7}};
     dispatcher.set_map(std::make_shared<Map>(map));
     for (const ShardId shard : {0, 1}) dispatcher.deliver(Rig::frame_of(to_gateway::Led{shard, 0}));
@@ -51,6 +51,7 @@ TEST(Reviver, GivesAConsumerItsStampsBeforeTheShardRunsAgain) {
         const auto on_read = [&](const request::ReadBacklog& read) {
             answer = answer::Backlog{.latest = latest.at(shard) = std::max(latest.at(shard), read.latest)};
         };
+        const auto on_raise = [&](const request::RaiseStamps& raise) { on_read({.latest = raise.to}); };
         const auto on_fenced = [&](const request::Fenced& fenced) {
             if (fenced.command.empty()) answer = Fence{};
         };
@@ -60,7 +61,8 @@ TEST(Reviver, GivesAConsumerItsStampsBeforeTheShardRunsAgain) {
                        [&](const request::WhichModules&) { answer = answer::Modules{}; },
                        [&](const request::ListTables&) { answer = answer::TableList{}; },
                        [&](const request::ListConsumers&) { answer = answer::Backlogs{{{.spec = {.name = "audit"}}}}; },
-                       on_read, on_fenced, [](const auto&) {}});
+                       [&](const request::ListRefusalQueues&) { answer = answer::Backlogs{}; }, on_read, on_raise,
+                       on_fenced, [](const auto&) {}});
         return answer;
     };
     for (reviver.tend(0); !dispatcher.outbox().empty();) {
@@ -70,7 +72,12 @@ TEST(Reviver, GivesAConsumerItsStampsBeforeTheShardRunsAgain) {
                        serve(request.shard, request.payload));
         });
     }
-    EXPECT_EQ(when_caught_up, stamps_per_restore + 5);
+    EXPECT_EQ(when_caught_up, stamps_per_restore + 5) << protocol;
+}
+
+TEST(Reviver, GivesAConsumerItsStampsBeforeTheShardRunsAgain) {
+    expect_stamps_before_the_shard_runs(since::revived_refusals - 1);
+    expect_stamps_before_the_shard_runs(newest_protocol);
 }
 
 }  // namespace

@@ -35,6 +35,8 @@ TEST_F(SignOn, NamesNobodyByWhatTheyCouldHaveMadeUp) {
     ASSERT_EQ(set_login().status, 0);
     EXPECT_EQ(caller_with({{"email", "zoë@example.com"}}).json().at("name"), "user:zoë@example.com");
     EXPECT_THAT(caller_with({{"email", "a@b"}, {"email_verified", false}}), IsProblem(401, "not verified"));
+    EXPECT_THAT(caller_with({{"email", "a@b"}, {"email_verified", "false"}}), IsProblem(401, "not verified"));
+    EXPECT_EQ(caller_with({{"email", "a@b"}, {"email_verified", "true"}}).status, 200);
 
     ASSERT_EQ(cluster.tandem({"login", "remove"}).status, 0);
     ASSERT_EQ(set_login().status, 0);
@@ -247,8 +249,10 @@ TEST_F(SignOn, AnOutageStopsNoTokenAndNoConsoleEvenAcrossARestart) {
     gateway = 1;
     ASSERT_TRUE(
         support::eventually([&] { return get("/v1/login").body == cluster.call(0, {.target = "/v1/login"}).body; }));
+    gateway = 0;
     const auto [brief, session] =
         before_expiry("ann+all", [&](const std::string& token) { return std::pair(token, session_of(token)); });
+    gateway = 1;
     provider.steer("/leave");
     await_expiry(brief);
     EXPECT_EQ(caller(session).status, 200);

@@ -3,6 +3,7 @@
 #include "protocol/notice.hpp"
 #include "protocol/sender_limits.hpp"
 #include "runtime/fixture.hpp"
+#include "support/known_bug.hpp"
 
 namespace tandem::rig {
 namespace {
@@ -98,6 +99,16 @@ TEST_F(OwnersOfProtocol10, AStoredProducerGetsItsOwnerWithItsNextInput) {
     EXPECT_EQ(reply_in(submit(plain, 2, asking)), second);
     EXPECT_EQ(refusal(submit(boss, 3)), producer_has_other_owner);
     EXPECT_EQ(rig.state(a).total, 2);
+}
+
+using KnownBugOwnersOfProtocol10 = OwnersOfProtocol10;
+
+// Protocol 10 stored no token's name, so nothing tells the two apart.
+TEST_F(KnownBugOwnersOfProtocol10, KeepTheirProducersThoughAnotherTokenSendsFirstAfterTheUpgrade) {
+    ASSERT_TRUE(is<answer::Saved>(submit(plain, 1)));
+    upgrade();
+    submit({"other", plain.limits}, 2);
+    KNOWN_BUG(EXPECT_FALSE(is<answer::Refused>(submit(plain, 2))));
 }
 
 TEST_F(OwnersOfProtocol10, ATokenWithOtherRightsUsesNoNumber) {

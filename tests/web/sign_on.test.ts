@@ -27,17 +27,14 @@ function callerOf(token: string): Promise<Response> {
 }
 
 test("a client asks for its token again when that expires", async () => {
-    const renewed = String(await steer("/token", { account: "ann+ops" }));
     let token = String(await steer("/mint", { account: "ann+ops", seconds: 6 }));
     const first = token;
-    // On a machine that stalls, the first may expire before the test has replaced it.
-    const currentToken = async (): Promise<string> => ((await callerOf(token)).status === 401 ? renewed : token);
-    const client = new Client<Types>({ endpoints, token: currentToken });
+    const client = new Client<Types>({ endpoints, token: () => Promise.resolve(token) });
     after(() => client.close());
     await client.send("tally/a", "Add", { amount: 1 });
     const records = (await client.follow("tally/a", { after: 0 }))[Symbol.asyncIterator]();
     await records.next();
-    token = renewed;
+    token = String(await steer("/token", { account: "ann+ops" }));
     await eventually(async () => assert.equal((await callerOf(first)).status, 401));
     await client.send("tally/a", "Add", { amount: 1 });
     const next = await records.next();
@@ -53,9 +50,7 @@ test("a person signs in through the provider, and the page keeps no code in its 
     await page.click("[type=submit]");
     await page.sees("#source", "Live from");
     assert.equal(await page.evaluate("location.href"), `${origin}/`);
-    await eventually(async () =>
-        assert.match(await (await callerOf(await keptSession())).text(), /"user:ann".*"role":"read"/),
-    );
+    assert.match(await (await callerOf(await keptSession())).text(), /"user:ann".*"role":"read"/);
 });
 
 test("the page outlasts its first session, also after a reload", async () => {

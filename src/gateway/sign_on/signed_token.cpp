@@ -100,10 +100,11 @@ bool claim_has(const json::object& claims, std::string_view name, std::string_vi
 }
 
 std::string name_among(const json::object& claims, const TokenTerms& terms) {
-    const bool is_email_verified = !claims.contains("email_verified") || claims.at("email_verified") == true;
+    const json::value* const verified = claims.if_contains("email_verified");
+    const bool is_email_verified = verified == nullptr || *verified == true || *verified == "true";  // Some send text.
     std::string claim = terms.name_claim;
     if (claim.empty()) {
-        const bool has_email = !text_member(claims, "email").empty() && is_email_verified;
+        const bool has_email = !text_member(claims, "email").empty() && (verified == nullptr || *verified == true);
         claim = !text_member(claims, "preferred_username").empty() ? "preferred_username" : has_email ? "email" : "sub";
     }
     if (claim == "email" && !is_email_verified) refuse_token("the token's email names its person, and is not verified");
