@@ -137,6 +137,25 @@ TEST(Keeping, NoReplyExpiresWhileFullDisksTurnInputsAwayAndReadsGoOn) {
     EXPECT_THAT(office.ask_all(Chore::count, "producer", 1), Each(1));
 }
 
+TEST(Keeping, TimeRunsOnFullDisksForAWhileAfterAKill) {
+    Office office(1);
+    Cluster& cluster = office.cluster;
+    const auto read_for = [&](Duration length) {
+        for (Duration done{}; done < length; done += 5s) {
+            office.client.call(0, request::WhichModules{}, [](const answer::Any&) {});
+            cluster.run_for(5s);
+        }
+    };
+    office.ask_all(Chore::count, "producer", 1);
+    office.ask_all(Chore::count, "producer", 2);
+    for (BoxId box = 0; box < cluster.box_count(); ++box) cluster.machine(box).disk.is_full = true;
+    read_for(10s);
+    office.client.call(0, request::Kill{"clerk/other"}, [](const answer::Any&) {});
+    read_for(70s);
+    for (BoxId box = 0; box < cluster.box_count(); ++box) cluster.machine(box).disk.is_full = false;
+    EXPECT_THAT(office.ask_all(Chore::count, "producer", 1), Each(-1)) << "records age by the same clock";
+}
+
 TEST(Keeping, NoReplyExpiresWhileAShardCommitsAmongTooFewBoxesToTakeClients) {
     Office office(1);
     Cluster& cluster = office.cluster;

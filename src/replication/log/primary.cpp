@@ -323,7 +323,8 @@ void Primary::log_confirmed(Service& service) {
 // members' silence.
 void Primary::log_outages() {
     constexpr Duration longest_pause = std::chrono::seconds(5);
-    if (replica_.log().committed() >= awaited_ && !turns_inputs_away() && lane_.box_takes_clients) {
+    const bool keeps_repeats_out = (turns_inputs_away() && lane_.now >= makes_room_until_) || !lane_.box_takes_clients;
+    if (replica_.log().committed() >= awaited_ && !keeps_repeats_out) {
         awaited_ = replica_.log().last();
         served_at_ = lane_.now;
     }

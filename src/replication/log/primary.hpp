@@ -227,6 +227,7 @@ private:
     LogIndex last_at_trim_{};
     LogIndex awaited_{};  // The log's end at `served_at_`.
     Instant served_at_ = lane_.now;
+    Instant makes_room_until_;  // Until then full disks are no outage, or they could never be freed.
     bool in_outage_ = false;    // As the log has it.
     bool timers_wait_ = false;  // Likewise. See event::FullDisks.
     Protocol protocol_ = 0;     // The log has at least that.

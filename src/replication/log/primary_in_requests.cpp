@@ -6,6 +6,8 @@
 namespace tandem {
 namespace {
 
+constexpr std::chrono::minutes time_to_make_room{10};  // Twice as long as records are kept by default.
+
 // What the shard is to log of a request, if it may take it. One that is set back would answer from a state that others
 // have left behind, so it takes only what revives it. Once it has caught up, a late copy of that could set it back.
 std::optional<ByteView> admitted_part(const Map& map, ShardId shard, const peer::Request& request) {
@@ -18,6 +20,14 @@ std::optional<ByteView> admitted_part(const Map& map, ShardId shard, const peer:
     const auto revive = reader.get<request::Revive>();
     const bool is_due = std::ranges::count(map.later.set_back, SetBack{shard, revive.since}) != 0;
     return is_due ? std::optional(revive.command) : std::nullopt;
+}
+
+// What these let go may be dropped only when it has aged, or when some reader's lease has run out.
+bool makes_room(ByteView payload) {
+    using namespace request;
+    wire::Reader reader(payload);
+    if (reader.varint() == wire::tag_of<Any, Fenced>) payload = reader.get<Fenced>().command;
+    return is_any_of<Kill, Erase, Acknowledge, AcknowledgePart, DeleteConsumer>(payload);
 }
 
 // For a request whose gateway has heard of other erasures than this box has.
@@ -112,6 +122,7 @@ void Primary::take(Service& service, Endpoint from, const peer::Request& request
         wire::put_frame<answer::Any>(held, answer::Held{});
         return lane_.send(from, peer::Answer{request.id, held.view()});
     }
+    if (lacks_disk_room_ && makes_room(*payload)) makes_room_until_ = lane_.now + time_to_make_room;
     // Gateways probe idle shards, which must not look like work.
     const bool is_probe =
         !request.is_input() && wire::Reader(*payload).varint() == wire::tag_of<request::Any, request::WhichModules>;
