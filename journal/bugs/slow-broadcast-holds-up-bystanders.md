@@ -14,4 +14,7 @@ The second hold counts only the receivers under a broadcast's own prefix. Many d
 
 The finder's two waits became 0.09 and 0.67 s, in one run each.
 
-**Tests.** `LargeStorms.ASlowBroadcastHoldsUp*`.
+**What the fix broke.** A model testing it made a deadline fire before the last of 15 broadcasts, by parking its process on the seventh. That count fell when a broadcast was taken from the mail, and did not rise when the failed one was put back. So inputs and ordinary timers could already pass a broadcast in 0.7.0, and only the shard's hold had covered deadlines. It rises again now.
+Our first two tests of that passed without the cure: one never got its timer a turn, and the other repeated its input under a new key each time.
+
+**Tests.** `LargeStorms.ASlowBroadcastHoldsUp*` and `LargeStorms.AnInputPassesNoBroadcast*`.

@@ -17,7 +17,7 @@ constexpr Protocol levelled_copies = protocol_of_0_7_1;
 // A process's timers and mail take turns, and a timer that waits stays a timer (runtime/flow/turn_order.hpp).
 constexpr Protocol turn_order = protocol_of_0_7_1;
 
-// A deadline waits only for the broadcasts that its own process gets.
+// A deadline waits only for the broadcasts that its own process gets, and one that is put back counts again.
 constexpr Protocol own_broadcasts = protocol_of_0_7_1;
 
 // An input that would wait in the mail is not taken while a deploy is coming that could not take it.

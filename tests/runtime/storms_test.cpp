@@ -261,6 +261,24 @@ TEST_P(LargeStorms, ASlowBroadcastHoldsUpOnlyTheDeadlinesOfItsOwnReceivers) {
     for (const std::string& receiver : receivers) EXPECT_THAT(rig.records(receiver), ElementsAre(Report{1, ""}));
 }
 
+// A timer waits by the same count.
+TEST_P(LargeStorms, AnInputPassesNoBroadcastThoughItsProcessParksOnAnEarlierOne) {
+    constexpr std::int64_t broadcasts = 8;
+    give_each({});
+    const std::string last = std::ranges::max(members);
+    for (std::int64_t each = 1; each <= broadcasts; ++each)
+        rig.run(c, {{broadcast, 0, "w/member"}, {toil, 150'000}, {each == 4 ? fail : add, 1}});
+    ASSERT_TRUE(is<answer::Done>(rig.ask(0, request::OpenCut{.cut = CutId{1}})));
+    const std::string message = encode_message(Script{{{emit, 1}}});
+    const request::Input input{last, producer_id("p"), 1, message};
+    for (int step = 0; step < 100 && is<answer::Busy>(rig.ask(input)); ++step) {
+        rig.jump(50ms);
+        rig.tick(0);
+        if (rig.summary(last).parked) rig.ask(request::Resume{last, true, rig.fresh_key()});
+    }
+    EXPECT_THAT(rig.records(last), ElementsAre(Report{broadcasts - 1, ""}));
+}
+
 TEST_P(LargeStorms, ASlowBroadcastHoldsUpNoQuickOneToOtherProcesses) {
     give_each({});
     std::vector<std::string> bystanders;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/protocol_12.hpp"
 #include "base/rare.hpp"
 
 namespace tandem::runtime {
@@ -123,6 +124,10 @@ void keep_mail(Turn& turn, Process& process, const Event& event, MailEnd end) {
     if (event.cause == Cause::broadcast || end == MailEnd::front) ties.broadcasts_are_first = false;
     if (end == MailEnd::front) {
         ties.mail.push_front(event);
+        // It was counted as handled when it was taken out.
+        if (event.cause == Cause::broadcast && turn.shard.protocol >= since::own_broadcasts) {
+            for (Waiter& waiter : ties.waiters) ++waiter.broadcasts_ahead;
+        }
     } else {
         ties.mail.push_back(turn.workspace.spill, event);
     }
