@@ -9,6 +9,7 @@ Every run is listed, and none was repeated. So few runs cannot show that a failu
 | A | b1571e34, "Date each disk's loss, so that it is no bad disk in later blackouts" |
 | B | "Serve through a missed take-over, and end a blackout beside a cut link", before it was rebased to 9724b011 |
 | C | "Keep a replaced box's copies for as long as it is down", before it was rebased to the parent of eaa148dc |
+| S | a49c289d, under the sanitizers |
 
 The load is the machine's average over a minute, as the run began.
 
@@ -56,6 +57,12 @@ The load is the machine's average over a minute, as the run began.
 | `lagging_member` | 7214 | C | 107 | 34 | Passed |
 | `blackouts --boxes 7` | 7215 | C | 97 | 28 | Passed |
 | `slow_joiner` | 7216 | C | 95 | 94 | Passed |
+| `guild_faults` | 7301 | S | 41 | 47 | Passed |
+| `blackouts` | 7302 | S | 52 | 28 | Passed |
+| `bad_boots` | 7303 | S | 60 | 18 | Passed |
+| `guild_faults` | 7304 | S | 65 | 49 | Passed |
+| `three_boxes` | 7305 | S | 76 | 30 | Passed |
+| `blackouts` | 7306 | S | 78 | 25 | Passed |
 
 ## The simulator
 

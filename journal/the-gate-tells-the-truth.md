@@ -25,3 +25,8 @@ An expected failure that passes does not fail the gate. Some bugs show only now 
 | `Room.AShardThatFillsALane*` had a heavier load, and 2 s to become short | It has its first load and its one instant again, and passes likewise |
 | `consumers_miss_nothing` allowed a record a second id after any excused fault, and ids of two lengths | Only after most boxes have died, and only of one length |
 | Nothing showed that a process which was once slow goes to disk | `TurnOrder.AProcessThatWasOnceSlowGoesToDisk` |
+
+## A planted bug that was found by luck
+
+`planted.output-one-entry-early` then failed: 3,882 seeds in its 600 s found nothing. We first suspected that a change had blunted the simulator. But the commit before all of them found it in 3 seeds of 3,198, and the new one in 3 of another 2,561.
+Outputs also wait for the backups' comparison, which hides most of that bug. So the test missed it for about one change of the random stream in fifty. It keeps its seeds and its time, and now has four threads.
