@@ -795,6 +795,14 @@ Most went with a mechanism that is listed above. These have an entry of their ow
 - [The upgrade from 0.7.0 would have moved a member of every shard](bugs/upgrade-moves-every-backup.md)
 - [The upgrade stopped a shard of cold processes for half a minute](bugs/upgrade-pauses-a-cold-shard.md)
 - [A TypeScript value changed across a wait, or a sound deploy was refused](bugs/values-with-two-homes.md)
+- [A client's input ran ahead of the operator's call-off](bugs/clients-beat-a-call-off.md)
+- [A generated Java client sent an unset list as empty](bugs/generated-client-sends-an-empty-list.md)
+- [The historian let records go that a cascaded standby lacked](bugs/historian-misses-a-cascaded-standby.md)
+- [Replies and keys aged while no repeat could reach their shard](bugs/keys-age-while-no-repeat-can-come.md)
+- [`tandem inputs` listed old payments as new](bugs/listed-inputs-hide-repeats.md)
+- [A large cluster's deploy started over, and its drain was cut off](bugs/long-deploys-and-drains-end-by-the-clock.md)
+- [Clients waited for a copy that nobody hurried](bugs/slow-box-costs-more-than-a-dead-one.md)
+- [A slow broadcast held up other processes' deadlines and broadcasts](bugs/slow-broadcast-holds-up-bystanders.md)
 
 ## What no system can do
 
