@@ -249,6 +249,8 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Checking the changes and the changed tests of 0.7.0](checking-the-changed-tests-of-0.7.0.md)
 - [The known issues that had no test](known-issues-of-0.7.0.md)
 - [The gate could pass wrongly](the-gate-tells-the-truth.md)
+- [Fault scenarios with new seeds, for 0.7.1](fault-runs-of-0.7.1.md)
+- [Checking the fixes of 0.7.1](checking-the-fixes-of-0.7.1.md)
 
 ## Bugs that 0.5.1 fixes
 
@@ -803,6 +805,7 @@ Most went with a mechanism that is listed above. These have an entry of their ow
 - [A large cluster's deploy started over, and its drain was cut off](bugs/long-deploys-and-drains-end-by-the-clock.md)
 - [Clients waited for a copy that nobody hurried](bugs/slow-box-costs-more-than-a-dead-one.md)
 - [A slow broadcast held up other processes' deadlines and broadcasts](bugs/slow-broadcast-holds-up-bystanders.md)
+- [A replaced box that returns deletes the last copy of a shard](bugs/returning-box-drops-the-last-copy.md)
 
 ## What no system can do
 
@@ -816,7 +819,6 @@ Most went with a mechanism that is listed above. These have an entry of their ow
 
 The README has [the whole list](../README.md#known-issues). These have an entry of their own:
 
-- [A replaced box that returns deletes the last copy of a shard](bugs/returning-box-drops-the-last-copy.md)
 - [Converting one large state can stop its shard for over 5 s](bugs/large-state-whose-struct-changes.md)
 - [Etcd can lose its quorum to a restart, or be founded from an old map](bugs/etcd-needs-absent-boxes.md)
 - [A crash beside two silent boxes of five ends etcd's quorum](bugs/crash-beside-two-silent-boxes.md)
