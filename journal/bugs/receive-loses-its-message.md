@@ -18,6 +18,27 @@ A model that tested these fixes found that the first cure for functions bound th
 A function that was aborted after its race could not receive in its `finally`, so a branch in which a signal has ended a wait is now spared, as after a cancellation.
 It also found a context of a generic type unbound, and a race with an `await` passed over in silence. The build now refuses that race if it plainly calls a function that receives.
 
+## A loser is only suspended
+
+A model that tested those cures found three more bugs.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A loop raced `reader.next()` against a heartbeat, and the reader kept its pending receive. That was sound in 0.7.0, and now hung in silence | The first race ended the receive for good | A branch that loses only suspends its receives. They begin again, as new calls in the journal, when its promise is awaited or raced again. `await`, `then` and `Promise.race` all read a promise's `constructor`, so a getter there tells us |
+| The receives of `...answers(ctx)`, `begin(ctx).done` and `...list.map(answer)` took a later message | Only a call that gave a promise was a branch | Any other call is one too, and its promises are those in its list or object |
+| A function aborted a wait of its own, lost the race later, and took a later message | An abort spared its branch for good | It stops counting if the branch is still in the race when the next result comes |
+
+A receive's own promise wakes it only from within a race. Otherwise a loser that begins a receive, asks, and only then awaits the receive would wake itself. Each waking is one of the handler's 1,000 calls, so such a loop has half the rounds that it had in 0.7.0 before it parks.
+
+### Still open
+
+The engine does not tell which promise waits for which, so we see only a branch's promises and those of its receives. `KnownBugLostRace.*` shows two results of that:
+
+- A reader stays deaf if it keeps a promise that it made of its receive, as by `finally`, and gives the race yet another, as an `async` function does.
+- If a function's list has the winner, a loser in it such as `ctx.receive(...).then(...)` still takes a message. Suspending all of that function's receives would make the winner deaf again.
+
+By the code, a function that aborts a wait of its own after it has lost still counts as cleaning up, and can take a message. Nothing tells that abort from its caller's.
+
 ## The hand-over
 
 | Option | Verdict |

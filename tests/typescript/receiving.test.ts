@@ -220,6 +220,76 @@ await describe("a function that a race has called", { concurrency: 3 }, () => {
     });
 });
 
+await describe("a function that has lost a race", { concurrency: 3 }, () => {
+    const losers = {
+        "gave a list": "Promise.race([...both(ctx), ctx.sleep(1)])",
+        "gave an object": "Promise.race([begin(ctx).done, ctx.sleep(1)])",
+        "was mapped over a list": "Promise.race([...[ctx].map(vote), ctx.sleep(1)])",
+        "gave a list with the winner": "Promise.race<Yes | void>(options(ctx))",
+        "had aborted a wait of its own": "Promise.race([tidy(ctx), ctx.sleep(100)])",
+        "awaits its receive only later": "Promise.race([early(ctx), ctx.sleep(1)])",
+    };
+    for (const [how, race] of Object.entries(losers)) {
+        test(`takes no message though it ${how}`, async () => {
+            const cluster = await startPoll(`const vote = (own: Flow<Poll>) => own.receive<Yes>(Infinity);
+                const both = (own: Flow<Poll>) => [vote(own), own.receive<No>(Infinity)];
+                const begin = (own: Flow<Poll>) => ({ done: vote(own) });
+                const options = (own: Flow<Poll>) => [vote(own), own.sleep(1)];
+                const early = async (own: Flow<Poll>) => { const answer = vote(own); await own.sleep(100); return await answer; };
+                const tidy = async (own: Flow<Poll>) => {
+                    const stop = new AbortController();
+                    await Promise.race([own.sleep(1), own.sleep(1e9, stop)]);
+                    stop.abort();
+                    return vote(own);
+                };
+                note(await ${race});
+                await ctx.sleep(5000);
+                note(await ctx.receive<Yes>(1000));`);
+            await cluster.submit("poll/1", "Yes", { by: "a" });
+            assert.deepEqual(await closePoll(cluster), ["none", "a"]);
+        });
+    }
+
+    const reader = (next: string): string => `let pending: Promise<Yes> | undefined;
+        const forget = () => { pending = undefined; };
+        const late = async (own: Flow<Poll>) => { await own.sleep(400); return own.receive<Yes>(Infinity); };
+        const next = ${next};`;
+    const heartbeat = `let got: Yes | void = undefined;
+        for (let beat = 0; beat < 30 && !got; beat++) got = await Promise.race([next(ctx), ctx.sleep(300)]);
+        note(got);`;
+    const keeper = "(own: Flow<Poll>) => (pending ??= own.receive<Yes>(Infinity).finally(forget))";
+    const readers = {
+        "a promise of its receive": keeper,
+        "the promise of a later receive": "(own: Flow<Poll>) => (pending ??= late(own))",
+        "a receive that it awaits": "async (own: Flow<Poll>) => await (pending ??= own.receive<Yes>(Infinity))",
+    };
+    for (const [what, next] of Object.entries(readers)) {
+        test(`gets its message when it is raced again, if it has kept ${what}`, async () => {
+            const body = reader(next) + heartbeat.replace("got = await", "ctx.state(() => !pending), got = await");
+            const cluster = await startPoll(body);
+            await cluster.deploy(await buildPoll(`${body} note();`));
+            await cluster.submit("poll/1", "Yes", { by: "a" });
+            assert.deepEqual(await closePoll(cluster), ["a", "none"]);
+        });
+    }
+
+    test("takes nothing between its races, and gets a kept message when it is awaited", async () => {
+        const cluster = await startPoll(`${reader(keeper)}
+            for (let beat = 0; beat < 2; beat++) await Promise.race([next(ctx), ctx.sleep(1)]);
+            await ctx.sleep(5000);
+            note(await ctx.receive<Yes>(1000));
+            note(await next(ctx));`);
+        for (const by of ["a", "b"]) await cluster.submit("poll/1", "Yes", { by });
+        assert.deepEqual(await closePoll(cluster), ["a", "b"]);
+    });
+
+    test("keeps its deadline", async () => {
+        const cluster = await startPoll(`${reader(keeper.replace("Infinity", "2000"))}
+            try { ${heartbeat} } catch { note({ by: "timeout" }); }`);
+        assert.deepEqual(await closePoll(cluster), ["timeout"]);
+    });
+});
+
 test("a cancelled handler leaves no receive open that only a race had waited for", async () => {
     const cluster = await startPoll(`try { await ctx.sleep(1e9); } finally {
         const last = ctx.receive<Yes>(Infinity);

@@ -142,17 +142,22 @@ export class Races {
         return call.arguments?.some(isNamedFunction) ?? false;
     }
 
-    /** The variable of the outermost call around this one that gives the race a promise. */
+    /**
+     * The variable of the outermost call around this one that gives the race a promise. Without one, this call may give
+     * a list or an object. It is then a branch too, but its context stays unbound, since the winner may be sharing it.
+     */
     #branchOf(race: TS.Node, call: TS.Node): string | undefined {
         let branch: TS.Node | undefined;
         for (let node = call; node !== race; node = node.parent) {
             if ((ts.isCallExpression(node) || ts.isNewExpression(node)) && this.#propertyOf(node, "then"))
                 branch = node;
         }
-        if (!branch || findPause(branch) || ts.isOptionalChain(branch.parent)) return undefined;
+        const givesPromise = branch !== undefined;
+        branch ??= call;
+        if (findPause(branch) || ts.isOptionalChain(branch.parent)) return undefined;
         const variable = this.#branches.get(branch)?.variable ?? `__tandemBranch${this.#branches.size}`;
         this.#branches.set(branch, { variable, ofRace: this.#variableOf(race) });
-        return variable;
+        return givesPromise ? variable : undefined;
     }
 
     #propertyOf(node: TS.Node, name: string): TS.Symbol | undefined {

@@ -19,6 +19,12 @@ const plain = (value: unknown) => (): Digest => host.digest(value);
 const timer = (set: typeof host.after, when: number | Date) => (awaited: Awaited) =>
     Number(set(replay.outline.awaited, when, awaited).id);
 
+/** A receive that was suspended begins again with the time that it has left. */
+function timerFromNow(ms: number): (awaited: Awaited) => number {
+    const start = host.now();
+    return (awaited) => timer(host.after, host.now() > start ? Math.max(0, start + ms - host.now()) : ms)(awaited);
+}
+
 function sleep(set: typeof host.after, when: number | Date, options: WaitOptions | undefined): unknown {
     return replay.waits.begin({
         what: "sleep",
@@ -33,7 +39,7 @@ export function runRace(begin: (race: number) => Promise<unknown>): unknown {
     return isInFlow && !replay.isInState ? replay.waits.scopes.race(begin) : begin(wholeHandler);
 }
 
-/** And this around each of its promises that a function of the program makes. */
+/** And this around each call of the program's functions that gives it promises. */
 export function runBranch(race: number, begin: (branch: number) => unknown): unknown {
     return race === wholeHandler || replay.isInState ? begin(wholeHandler) : replay.waits.scopes.branch(race, begin);
 }
@@ -110,7 +116,7 @@ export const flow = Object.freeze({
     receive: (type: TypeMark, races: number[], ms: number, options?: WaitOptions): unknown =>
         replay.waits.begin({
             ...{ what: `receive ${replay.nameOf(type)}`, result: type, races },
-            ...{ begin: timer(host.after, ms), signal: signalIn(options) },
+            ...{ begin: timerFromNow(ms), signal: signalIn(options) },
         }),
 
     sleep: (ms: number, options?: WaitOptions): unknown => sleep(host.after, ms, options),

@@ -1,22 +1,21 @@
-// A receive that nothing awaits would swallow a message. So each ends with its scopes: the handler, the races that it is
-// written in, and the branches of races that called its function. A branch ends only if it loses its race.
+// A receive that nothing awaits would swallow a message. So each ends with its scopes: the handler, and the races that it
+// is written in. It is suspended while a branch that called its function has lost, and nothing awaits that branch again.
+import { Branch, type Member, type Receive } from "./branch.js";
+import { host } from "./host.js";
 import { addOnce, needsScopes } from "./journal.js";
 import type { Replay } from "./replay.js";
 
 /** Races and branches have the numbers after it. compiler/waits.ts has it too. */
 export const wholeHandler = 0;
 
-interface Member {
-    call: number;
-    /** Whether this scope ends it. The reason for a function is in `#hasAllRules`. */
-    isBound: () => boolean;
-}
-
 export class Scopes {
-    /** The receives of each that has not ended. */
+    /** The receives of the handler and of each race, until it has ended. */
     readonly #members = new Map<number, Member[]>([[wholeHandler, []]]);
-    /** By race, the branches whose promises have not settled. */
-    readonly #pending = new Map<number, Set<number>>();
+    readonly #branches = new Map<number, Branch>();
+    /** By race, the branches that it waits for. */
+    readonly #raced = new Map<number, Set<Branch>>();
+    /** The race whose arguments are being worked out. */
+    #racing = wholeHandler;
     /** The branches whose code is running. */
     #calling: number[] = [];
     /** Those in which a signal has ended a wait. What they receive afterwards is part of their cleaning up. */
@@ -40,12 +39,18 @@ export class Scopes {
         this.#lastCancelled = this.#latest;
     }
 
+    /** A branch that is still in its race when the next result comes has got over its abort, and can lose as any other. */
+    noteResult(): void {
+        for (const number of this.#aborted) if (!this.#branches.get(number)?.hasLost) this.#aborted.delete(number);
+    }
+
     /** `begin` starts a race, and gives the receives in it this run's number. */
     race(begin: (race: number) => Promise<unknown>): Promise<unknown> {
-        const race = ++this.#latest;
+        const [outer, race] = [this.#racing, ++this.#latest];
         const end = (): void => this.end(race);
         this.#members.set(race, []);
-        this.#pending.set(race, new Set());
+        this.#raced.set(race, new Set());
+        this.#racing = race;
         try {
             const promise = begin(race);
             promise.then(end, end);
@@ -53,19 +58,19 @@ export class Scopes {
         } catch (error) {
             this.end(race, /*hasThrown=*/ true);
             throw error;
+        } finally {
+            this.#racing = outer;
         }
     }
 
-    /** `begin` makes one of the race's promises, by calling the program's functions. What the winner has made goes on. */
+    /** `begin` makes some of the race's promises, by calling the program's functions. */
     branch(race: number, begin: (branch: number) => unknown): unknown {
-        const branch = ++this.#latest;
-        const release = (): void => void this.#pending.get(race)?.delete(branch);
-        this.#members.set(branch, []);
-        this.#pending.get(race)?.add(branch);
-        const promise = this.within([branch], () => begin(branch));
-        if (promise instanceof Promise) promise.then(release, release);
-        else release();
-        return promise;
+        const branch = new Branch(++this.#latest);
+        this.#branches.set(branch.number, branch);
+        this.#enter(race, branch);
+        const result = this.within([branch.number], () => begin(branch.number));
+        branch.follow(result);
+        return result;
     }
 
     /** The waits that `run` begins belong to these branches. */
@@ -87,31 +92,85 @@ export class Scopes {
 
     end(scope: number, hasThrown = false): void {
         if (hasThrown && !this.#hasAllRules()) return;
-        for (const { call, isBound } of this.#members.get(scope) ?? []) {
-            if (this.replay.waits.isOpen(call) && isBound()) this.endReceive(call);
-        }
+        for (const member of this.#members.get(scope) ?? []) this.#stop(member);
         this.#members.delete(scope);
-        for (const loser of this.#pending.get(scope) ?? []) this.end(loser);
-        this.#pending.delete(scope);
+        for (const branch of this.#raced.get(scope) ?? []) {
+            branch.races.delete(scope);
+            if (branch.races.size === 0) this.#suspend(branch);
+        }
+        this.#raced.delete(scope);
     }
 
     /**
-     * Undefined if a scope of the receive has already ended. Otherwise call the result once the receive has begun.
+     * Call this as a receive begins, and the result each time that it is about to listen, which says whether it may.
      * It is written in `races`, and `wholeHandler` is among those if a race takes it from a variable.
      */
-    admit(races: number[], hasSignal: boolean): ((call: number) => void) | undefined {
-        const own = [wholeHandler, ...races];
-        // A function that takes a signal expects to hear of its end.
-        const scopes = hasSignal ? own : [...own, ...this.#calling.filter((branch) => !this.#aborted.has(branch))];
+    bind(races: number[], hasSignal: boolean): (receive: Receive) => boolean {
         const lastCancelled = this.#lastCancelled ?? -1;
-        const isBoundTo = (scope: number) => (): boolean => {
-            const isSpared = scope <= lastCancelled && !races.includes(wholeHandler);
-            return own.includes(scope) ? !isSpared || !this.#hasAllRules() : !isSpared && this.#hasAllRules();
+        const isSpared = (scope: number): boolean => scope <= lastCancelled && !races.includes(wholeHandler);
+        const own = [wholeHandler, ...races].map((scope) => ({
+            scope,
+            isBound: (): boolean => !isSpared(scope) || !this.#hasAllRules(),
+        }));
+        // A function that takes a signal expects to hear of its end.
+        const callers = (hasSignal ? [] : this.#calling).flatMap((scope) => {
+            const branch = this.#branches.get(scope);
+            const followsAbort = this.#aborted.has(scope);
+            const isBound = (): boolean =>
+                !(followsAbort && this.#aborted.has(scope)) && !isSpared(scope) && this.#hasAllRules();
+            return branch ? { branch, isBound } : [];
+        });
+        return (receive) => {
+            if (own.some(({ scope, isBound }) => !this.#members.has(scope) && isBound())) return false;
+            const loser = callers.find(({ branch, isBound }) => branch.hasLost && isBound());
+            loser?.branch.suspended.push(receive);
+            if (loser) return false;
+            for (const { scope, isBound } of own) this.#members.get(scope)?.push({ receive, isBound });
+            for (const { branch, isBound } of callers) branch.members.push({ receive, isBound });
+            return true;
         };
-        if (scopes.some((scope) => !this.#members.has(scope) && isBoundTo(scope)())) return undefined;
-        return (call) => {
-            for (const scope of scopes) this.#members.get(scope)?.push({ call, isBound: isBoundTo(scope) });
+    }
+
+    #enter(race: number, branch: Branch): void {
+        this.#raced.get(race)?.add(branch);
+        branch.wake(race);
+    }
+
+    /** Returns whether it has ended the receive's call. */
+    #stop({ receive: { call }, isBound }: Member): boolean {
+        if (call === undefined || !this.replay.waits.isOpen(call) || !isBound()) return false;
+        this.endReceive(call);
+        return true;
+    }
+
+    /** Of a list that has the winner in it, only the receives that are themselves in that list are known to have lost. */
+    #suspend(branch: Branch): void {
+        const wake = (): void => this.#enter(this.#racing, branch);
+        branch.hasLost = !branch.hasWon;
+        for (const promise of branch.pending) this.#whenAwaited(promise, wake);
+        for (const member of branch.members.splice(0)) {
+            const { receive } = member;
+            if ((branch.hasLost || branch.pending.has(receive.promise)) && this.#stop(member)) {
+                branch.suspended.push(receive);
+                // Outside a race, it may be the loser itself that has only now come to await it.
+                this.#whenAwaited(receive.promise, () => {
+                    if (this.#racing !== wholeHandler) wake();
+                });
+            } else if (receive.call !== undefined && this.replay.waits.isOpen(receive.call)) {
+                branch.members.push(member);
+            }
+        }
+    }
+
+    /** `await`, `then` and `Promise.race` all read a promise's `constructor`. Only its first listener is kept. */
+    #whenAwaited(promise: Promise<unknown>, listener: () => void): void {
+        const get = (): unknown => {
+            if (!this.replay.isInState) listener();
+            return Promise;
         };
+        host.markAsScratch(get);
+        if (Object.getPrototypeOf(promise) === Promise.prototype)
+            Reflect.defineProperty(promise, "constructor", { get });
     }
 
     /**

@@ -1,4 +1,5 @@
 // One replay's asks, sleeps and receives that have no result yet, and the ways in which they end early.
+import type { Receive } from "./branch.js";
 import { host, type Digest, type TypeMark } from "./host.js";
 import { addOnce, needsSharing, type Call, type Failure, type Result } from "./journal.js";
 import { KeptMessages } from "./kept_messages.js";
@@ -28,6 +29,11 @@ export class Cancelled extends Error {
 }
 
 type Given = Pick<Result, "call" | "value" | "others">;
+
+interface Settlers {
+    resolve: (value: unknown) => void;
+    reject: (error: Error) => void;
+}
 
 export interface Awaited {
     flow: number;
@@ -88,7 +94,7 @@ export class Waits {
     #failures: Map<number, Failure> | undefined;
 
     constructor(private readonly replay: Replay) {
-        // Nothing would use what it took, so its promise never settles.
+        // Nothing would use what it took, so its promise does not settle.
         this.scopes = new Scopes(replay, (number) => {
             this.#open.delete(number);
             if (replay.isLive) this.#end(number);
@@ -100,43 +106,57 @@ export class Waits {
     }
 
     begin(wait: Wait): Promise<unknown> {
-        const { replay } = this;
-        const { what, result: type, signal, races } = wait;
-        if (replay.isInState) host.fail("the function that is given to ctx.state cannot wait");
-        const joinScopes = races && this.scopes.admit(races, signal !== undefined);
-        if (races && !joinScopes) return new Promise(() => undefined);
+        const { signal, races } = wait;
+        if (this.replay.isInState) host.fail("the function that is given to ctx.state cannot wait");
+        const mayListen = races && this.scopes.bind(races, signal !== undefined);
         const noteAbort = signal && this.scopes.watchForAbort();
+        const settlers = {} as Settlers;
+        const promise = new Promise((resolve, reject) => Object.assign(settlers, { resolve, reject }));
+        const receive: Receive = {
+            promise,
+            listen: () => {
+                if (!mayListen || mayListen(receive)) receive.call = this.#listen(wait, settlers, noteAbort);
+            },
+        };
+        receive.listen();
+        return promise;
+    }
+
+    /** Returns the place of its call in the journal, if it has made one. */
+    #listen(wait: Wait, { resolve, reject }: Settlers, noteAbort: (() => void) | undefined): number | undefined {
+        const { replay } = this;
+        const { what, result: type, signal } = wait;
         if (signal?.aborted) {
             noteAbort?.();
-            return Promise.reject(this.#aborted(what, signal, false));
+            reject(this.#aborted(what, signal, false));
+            return undefined;
         }
         const number = replay.callsMade;
         const { keptAt } = replay.once(what, (made) => this.#make(wait, made, number), wait.given);
-        joinScopes?.(number);
         if (keptAt !== undefined) this.#noteServed(keptAt, number);
         // The error is made here, so that it has the line of the call.
         const failure = this.#failureOf(number);
         const error = failure && errorFor(what, failure);
-        return new Promise((resolve, reject) => {
-            const abort = (): void => {
-                if (replay.isInState) host.fail("the function that is given to ctx.state cannot abort a wait");
-                if (!this.#open.delete(number)) return;
-                noteAbort?.();
-                const ending = replay.once(`abort of ${what}`, (made) => (made.value = this.#end(number)));
-                reject(this.#aborted(what, signal, ending.value === true));
-            };
-            // Through it, the digest of a signal would have the results that this replay has yet to come to.
-            if (signal) host.markAsScratch(abort);
-            signal?.addEventListener("abort", abort);
-            this.#open.set(number, ({ value }) => {
-                signal?.removeEventListener("abort", abort);
-                if (error) reject(error);
-                else resolve(type === undefined ? undefined : replay.recall(type, value));
-            });
+        const abort = (): void => {
+            if (replay.isInState) host.fail("the function that is given to ctx.state cannot abort a wait");
+            if (!this.#open.delete(number)) return;
+            noteAbort?.();
+            const ending = replay.once(`abort of ${what}`, (made) => (made.value = this.#end(number)));
+            reject(this.#aborted(what, signal, ending.value === true));
+        };
+        // Through it, the digest of a signal would have the results that this replay has yet to come to.
+        if (signal) host.markAsScratch(abort);
+        signal?.addEventListener("abort", abort);
+        this.#open.set(number, ({ value }) => {
+            signal?.removeEventListener("abort", abort);
+            if (error) reject(error);
+            else resolve(type === undefined ? undefined : replay.recall(type, value));
         });
+        return number;
     }
 
     give(result: Given): void {
+        this.scopes.noteResult();
         if (result.others) this.scopes.noteCancellation();
         for (const { call } of [result, ...(result.others ?? [])]) {
             const resume = this.#open.get(call);

@@ -50,5 +50,36 @@ TEST(KnownBugPackage, ThatFillsACacheWorksUndeclared) {
     KNOWN_BUG(EXPECT_EQ(cluster.state("crier/1").at("said"), "NEWS"));
 }
 
+// The handler sends itself a vote after the `race`, and the `rest` returns whether it was received.
+auto inspect_after_a_lost_race(const std::string& race, const std::string& rest) {
+    const std::string body = race + R"(
+        await ctx.sleep(100);
+        ctx.send<Vote>(ctx.self(), {});
+        await ctx.sleep(100);
+        const got = await )" +
+                             rest + R"(;
+        ctx.state((shop) => { shop.outcome = got ? "vote received" : "vote missed"; });)";
+    return inspect_shop_after(R"(outcome = "";)", body, "interface Vote {}", "vote ");
+}
+
+constexpr const char* later_receive = "ctx.receive<Vote>(1000).catch(() => undefined)";
+
+TEST(KnownBugLostRace, WakesAReceiveBehindTwoOtherPromises) {
+    const std::string race = R"(
+        let pending: Promise<Vote> | undefined;
+        const next = async () => (pending ??= ctx.receive<Vote>(Infinity).finally(() => { pending = undefined; }));
+        await Promise.race([next(), ctx.sleep(1)]);)";
+    const auto view = inspect_after_a_lost_race(race, "Promise.race([next(), ctx.sleep(1000)])");
+    KNOWN_BUG(EXPECT_THAT(view, prints("vote received")));
+}
+
+TEST(KnownBugLostRace, SuspendsAWrappedReceiveInTheListOfTheWinner) {
+    const std::string race = R"(
+        const options = () => [ctx.receive<Vote>(Infinity).then(() => {}), ctx.sleep(1)];
+        await Promise.race(options());)";
+    const auto view = inspect_after_a_lost_race(race, later_receive);
+    KNOWN_BUG(EXPECT_THAT(view, prints("vote received")));
+}
+
 }  // namespace
 }  // namespace tandem::support
