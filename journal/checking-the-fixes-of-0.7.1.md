@@ -4,7 +4,7 @@ Each group of fixes went to a model that had not written it, with half an hour o
 
 ## What the fixes broke
 
-Nearly every group had broken something that 0.7.0 got right, and the groups' own new tests had noticed none of it. All of these were cured before the release.
+Nearly every group had broken something that 0.7.0 got right, and the groups' own new tests had noticed none of it. These are cured, but for one form of the kept receive, which is a known issue.
 
 | Fix | What it broke | Entry |
 |---|---|---|
@@ -12,7 +12,7 @@ Nearly every group had broken something that 0.7.0 got right, and the groups' ow
 | Each backup told the other places of erasures | A backup that follows stalled while another store was down | The same |
 | A key's digest no longer depended on spelling | After a deploy renumbered an enum, a different input was called saved | [Keys](bugs/a-key-depends-on-its-spelling.md) |
 | No line passed a refused one | A batch with many refused lines ended as `unknown` | [Refused inputs](bugs/refused-inputs-land-later.md) |
-| A race ended its functions' receives | The winner's later receives, and a loser's cleaning up | [Receives](bugs/receive-loses-its-message.md) |
+| A race ended its functions' receives | The winner's later receives, a loser's cleaning up, and a reader that keeps its receive for the next race | [Receives](bugs/receive-loses-its-message.md) |
 | A struct with only unknown fields was refused | `kafka in` stopped at a topic that had grown | [Avro](bugs/avro-conversions-change-values.md) |
 | `kafka out` kept a mark in the cluster | It wrote nothing while a restored cluster was held | [Kafka's defaults](bugs/kafka-defaults-repeat-records.md) |
 | Nothing aged on full disks | A closed stream's lease never ended, so an acknowledged backlog stayed | [Ageing](bugs/keys-age-while-no-repeat-can-come.md) |
