@@ -12,7 +12,7 @@ After a blackout three steps need a word from every box, and each took that word
 | Asking witnesses | A restarted box votes only once its line-up has said how old its disk was. Both ends of the link waited for each other, and every claim for them | After 2 s the question also goes through a witness that has answered, and the answer comes back that way (`OwnDisk::ask_through_another_witness`) |
 | Claiming | A claimant at one end lacked the other's promise for ever. The rest had promised it, and so made no claim of their own | It gives way after 1 s, and takes its next turn after the others (`Membership::give_way_if_cut_off`) |
 
-**A wrong guess.** The tester's script showed only the first, and the review took that for the whole bug. In the script the cut is old enough for one end to have left every line-up. The simulator failed two seeds in three when the cut came with the blackout.
+**A wrong guess.** The finder's script showed only the first, and we took that for the whole bug. In the script the cut is old enough for one end to have left every line-up. The simulator failed two seeds in three when the cut came with the blackout.
 
 | Not chosen | Why |
 |---|---|

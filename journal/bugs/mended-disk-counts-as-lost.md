@@ -16,7 +16,7 @@ A claim after a blackout stops its shard if three disks of a line-up are bad. In
 
 **How it showed.** A box returned with an empty, slow disk, and the map took it back. The power failed before it had journaled an entry of each shard, and two other disks were lost.
 
-**Cause.** There were two, and the tester had read only the first. The claimant counted any empty disk that had once held the shard. And the disk's own record of its loss lasted until it had an entry of a later epoch.
+**Cause.** There were two, and the finder had read only the first. The claimant counted any empty disk that had once held the shard. And the disk's own record of its loss lasted until it had an entry of a later epoch.
 Neither asked whether the line-up had begun before the loss. If it began afterwards, the disk has all that it ever acknowledged there.
 
 **Fix.** The record already was a date: the start of the epoch in which the box came back. A voter now counts its loss only against line-ups that began before that (`LostEntries`). It also dates a disk that it finds empty or cut short by itself, without a witness. From protocol 12 on the claimant takes the voter's word, and has no rule of its own for empty disks.

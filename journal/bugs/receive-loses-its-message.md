@@ -62,7 +62,7 @@ Left-over messages stay in the state, up to 1,000 or 1 MiB, because they were ac
 
 The new rules of races and cancellations change which calls a replay makes. A handler gets them at the first point where they differ from the old, unless it passed such a point in 0.7.0. Only then does its journal get the mark that a module of 0.7.0 refuses.
 
-What a module of 0.7.0 has kept past its handlers is left over when another sender begins the next handler. We first let it stay, and a tester's late call-off then stopped one more job after the rebuild. A handler that the process begins itself still gets it, since a loop may be between two rounds at the deploy.
+What a module of 0.7.0 has kept past its handlers is left over when another sender begins the next handler. We first let it stay, and a finder's late call-off then stopped one more job after the rebuild. A handler that the process begins itself still gets it, since a loop may be between two rounds at the deploy.
 
 ## Cost
 

@@ -19,7 +19,7 @@ In a storm every backup is behind, and a further copy would only add to the work
 - A spare was called whenever every backup was behind. Two existing tests showed that it then woke though no input was waiting.
 - Slowing a simulated node's turns did not show the first bug, since a turn takes any amount of work. Stealing its cores did not either, since the primary sees that and stops waiting. The simulator now has nodes that are slow in secret.
 
-**What it gained.** These are the testers' scripts, once each, on a machine with two to three runnable threads for each core.
+**What it gained.** These are the finders' scripts, once each, on a machine with two to three runnable threads for each core.
 
 | Longest wait | Before | After |
 |---|---|---|

@@ -8,7 +8,7 @@
 | A match that `ctx.state` returned lost `index` and `groups` at the next wait | The contents of an array are only its items | The exchange has those properties in an object of their own |
 | An event changed a union's kind through a narrower place, and a field that it deleted came back | Loading the wider copy took the missing field for one that a deploy had added | A field that the object had when it was loaded is not new |
 | A deploy that only added a field was refused, since a `ctx.state` had read `signal.aborted` | The digest went through the signal's listener into the runtime, which holds results that the replay has yet to reach | The runtime's listener is left out, and so are the paths by way of listeners in older journals |
-| With `--drop`, a message's field went from `Int` to `TimeUs`, and the handlers that held the message read the old number in the new unit | A reset does not reach a journal, and a number fits either type | The gateway refuses that for a class with async handlers. Its first check saw only a dropped field with a plain number, and a tester got past it by dropping the message, and with unions, tuples and keys. A hook or a new name is checked against the journals |
+| With `--drop`, a message's field went from `Int` to `TimeUs`, and the handlers that held the message read the old number in the new unit | A reset does not reach a journal, and a number fits either type | The gateway refuses that for a class with async handlers. Its first check saw only a dropped field with a plain number, and a model testing it got past it by dropping the message, and with unions, tuples and keys. A hook or a new name is checked against the journals |
 | A deploy added a write to a cart that the process had taken, charged and dropped within one event | The journal guarded only the objects that were still shared at the wait | An object whose count of references rises during a `ctx.state` is guarded too, if another follows in that event. A survey after each call would be exact, but would write the whole state each time |
 | A handler that 0.6.0 began changed an object that it had stored, and the change was lost in silence | Its journal does not say what was stored | Any object that such a call could reach counts as stored, and the process parks if it still has the earlier copy, as for a handler of 0.6.1 |
 | No module could be deployed over one of 0.7.0, if the state had an enum and an undeclared number. No release had this bug | The notes' list of enumerators had gained a second part | A missing part counts as empty |
