@@ -33,9 +33,12 @@ Four of the nine are new refusals or waits that a sound caller met. So when you 
 | `Room.AShardThatFillsALaneByItselfStaysWhereItIs` | Stricter in time, but its cost went from 2,000 to 1,800 µs | Unchanged |
 | `KnownBugNarrowLinks.LargeReads*`, `TwoDeaths*` | They judge one input, and not the checker's limit on pauses | Put that limit back when they are cured |
 | `ErasureAndBackups.APlaceThatTheClusterNoLongerListsIsTold` | It no longer asserts that `backups_not_told` is empty | Unchanged |
+| `planted.output-one-entry-early` | Four threads were a larger budget | [The planted bug is mended](the-gate-tells-the-truth.md#a-planted-bug-that-was-found-by-luck), and has one thread |
+| `Bundles.*` | They no longer ran under protocol 11 | One case does |
+| Python's and Java's tests of a reset | Unchanged, but a new primary during their backup would now fail them | They expect the exact records for either case |
 | The tests of lenient structs | A nested struct with only unknown fields passes again | As in 0.7.0 |
 
-All others were judged as strict as before, or stricter. The change to `planted.output-one-entry-early` and to `Client.ReadersAreResetThough*` came after these readings.
+All others were judged as strict as before, or stricter. Nobody has read the last column's changes a second time.
 
 ## The finders' scripts of earlier releases
 

@@ -29,4 +29,6 @@ An expected failure that passes does not fail the gate. Some bugs show only now 
 ## A planted bug that was found by luck
 
 `planted.output-one-entry-early` then failed: 3,882 seeds in its 600 s found nothing. We first suspected that a change had blunted the simulator. But the commit before all of them found it in 3 seeds of 3,198, and the new one in 3 of another 2,561.
-Outputs also wait for the backups' comparison, which hides most of that bug. So the test missed it for about one change of the random stream in fifty. It keeps its seeds and its time, and now has four threads.
+The bug no longer did what its name says. Outputs had come to wait for the backups' comparison too, so it let only confirmations out early, which `confirmation-before-commit` plants as well.
+
+We first gave the test four threads. A second model judged that to be a larger budget, and no cure. Now the planted bug skips that wait too, and 8 of the first 95 seeds find it, on one thread as before.

@@ -22,11 +22,7 @@ endif()
 
 # Each test ends at the first seed that finds its bug.
 foreach(bug IN LISTS bugs)
-    set(threads 1)
-    if(bug STREQUAL "output-one-entry-early") # One seed in a thousand finds it, and one thread tries only 4,000.
-        set(threads 4)
-    endif()
     add_test(NAME planted.${bug}
-             COMMAND tandem-simulate --plant ${bug} --from 0 --failures 1 --threads ${threads} --seconds 600)
+             COMMAND tandem-simulate --plant ${bug} --from 0 --failures 1 --threads 1 --seconds 600)
     set_tests_properties(planted.${bug} PROPERTIES PASS_REGULAR_EXPRESSION "seed [0-9]+ (failed|crashed)" TIMEOUT 900)
 endforeach()

@@ -239,7 +239,9 @@ class Faults(ClusterTest):
         self.client.send_many([("tally/a", "Add", ONE)] * 2)
         self.cluster.command("backup", "--to", backup := new_folder())
         self.client.send_many([("tally/a", "Add", ONE)] * 2)
-        last = take(self.client.follow("tally/a", 0), 4)[-1]
+        _, backed_up, _, last = take(self.client.follow("tally/a", 0), 4)
+        # If the shard has had a new primary since the backup, that cannot tell where the reader's era began.
+        kept = 2 if last.era == backed_up.era else 0
 
         restored = Cluster(boxes=3, first_port=FIRST_PORT + 32)
         self.addCleanup(restored.stop)
@@ -247,9 +249,10 @@ class Faults(ClusterTest):
         restored.command("release")
         with tandem.Client(restored.file) as client:
             client.send_many([("tally/a", "Add", {"amount": 10})] * 3)
-            records = take(client.follow("tally/a", last.number, last.era), 3)
+            records = take(client.follow("tally/a", last.number, last.era), 5 - kept)
             self.assertEqual([(record.number, record.reset, record.missed, record.body["total"]) for record in records],
-                             [(3, True, 0, 12), (4, False, 0, 22), (5, False, 0, 32)])
+                             [(number, number == kept + 1, 0, total)
+                              for number, total in enumerate([1, 2, 12, 22, 32], 1) if number > kept])
             self.assertFalse(next(client.follow("tally/a", records[0].number, records[0].era)).reset)
 
 

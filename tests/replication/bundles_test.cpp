@@ -51,6 +51,15 @@ TEST_F(Bundles, KeepTheOrderOfAShardsRequestsOfEveryKind) {
     EXPECT_EQ(shard.boxes[gateway].heard.size(), 2 * last_id);
 }
 
+TEST_F(Bundles, AreSentFromTheirFirstProtocolOn) {
+    shard.speak(since::bundles);
+    shard.run();
+    submit("abc");
+    EXPECT_THAT(send(), ElementsAre(3));
+    shard.run();
+    for (const BoxId member : {0, 1, 2}) EXPECT_EQ(shard.boxes[member].state, "abc");
+}
+
 TEST_F(Bundles, AreNotSentToTheLastRelease) {
     shard.speak(since::bundles - 1);
     submit("abc");

@@ -283,9 +283,9 @@ void Primary::release() {
     if (serving == nullptr) return;
     serving->cut_wait.let_go(placed_cuts_);
     // Confirming only what has also run is how a slow receiver comes to slow its senders.
-    const LogIndex committed = replica_.log().committed() + (TANDEM_PLANTED("output-one-entry-early") ? 1 : 0);
-    const LogIndex run = std::min(committed, replica_.executed());
-    const LogIndex safe = std::min(run, replica_.transcripts().settled_through());
+    const bool is_early = TANDEM_PLANTED("output-one-entry-early");
+    const LogIndex run = std::min(replica_.log().committed() + (is_early ? 1 : 0), replica_.executed());
+    const LogIndex safe = is_early ? run : std::min(run, replica_.transcripts().settled_through());
     serving->gate.release_through(
         {run, safe, replicator_->saved(), serving->cut_wait.answerable_through(safe)},
         [&](const output::Answer& answer) { return serving->cut_wait.lets_pass(answer); },

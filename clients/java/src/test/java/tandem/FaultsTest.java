@@ -136,15 +136,20 @@ class FaultsTest extends OnCluster {
         client.sendMany(Collections.nCopies(2, add("tally/a", 1)));
         cluster.command("backup", "--to", backup);
         client.sendMany(Collections.nCopies(2, add("tally/a", 1)));
-        OutputRecord last = take(client.follow("tally/a", Position.START), 4).get(3);
+        List<OutputRecord> seen = take(client.follow("tally/a", Position.START), 4);
+        OutputRecord last = seen.get(3);
+        // If the shard has had a new primary since the backup, that cannot tell where the reader's era began.
+        List<String> expected = last.position().era() == seen.get(1).position().era()
+                ? List.of("3 true 12", "4 false 22")
+                : List.of("1 true 1", "2 false 2", "3 false 12", "4 false 22");
 
         Cluster restored = new Cluster(3, 1, address());
         try (TandemClient reader = TandemClient.open(restored.file)) {
             restored.command("restore", "--from", backup);
             restored.command("release");
             reader.sendMany(Collections.nCopies(2, add("tally/a", 10)));
-            List<OutputRecord> records = take(reader.follow("tally/a", last.position()), 2);
-            assertEquals(List.of("3 true 12", "4 false 22"), records.stream()
+            List<OutputRecord> records = take(reader.follow("tally/a", last.position()), expected.size());
+            assertEquals(expected, records.stream()
                     .map(record -> record.number() + " " + record.reset() + " " + record.body().get("total")).toList());
             assertFalse(reader.follow("tally/a", records.get(0).position()).iterator().next().reset());
         } finally {
