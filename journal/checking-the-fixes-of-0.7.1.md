@@ -40,6 +40,19 @@ Four of the nine are new refusals or waits that a sound caller met. So when you 
 
 All others were judged as strict as before, or stricter. Nobody has read the last column's changes a second time.
 
+## The finders' scripts of 0.7.0
+
+All 128 ran once at 60f1acaf, beside the gate's build, and 114 held. Two more, on [slow boxes](bugs/slow-box-costs-more-than-a-dead-one.md), held when they ran again on a calmer machine. Their further flags ran only as each fix was made.
+
+| Still failing | Why |
+|---|---|
+| `slow_readers_take_gigabytes`, `long_queries_swamp_the_logs`, `scan_of_a_field_stops_its_shard`, `erasures_starve_a_query`, `split_behind_a_query`, `inputs_behind_a_query` | Queries and scans are still worked out inside the log's entries. No cure has been tried. `queries_never_answer` held this once, and had failed before |
+| `death_amid_slow_work`, `blackout_reads_every_copy`, `dead_box_keeps_prefix_streams`, `second_pod_moves_under_stale_names` | No cure has been tried |
+| `u1_restart_without_keys` | A stated limit |
+| `broadcast_misses_a_restart` | The broadcast's turn comes between two lives of the process. A second model judged that the manual had promised it the message, and the manual now says what happens |
+
+The whole set was not run on the code that this release began with. Of those that were, 13 held there already: `hook_misses_a_filled_list`, `deploy_changes_a_noted_enum`, `holes_become_undefined`, `declared_field_reads_blank`, `declared_field_parks`, `retry_queue_parks`, `table_object_is_stored_frozen`, `receivers_out_of_turn`, `in_refused_record_is_applied_too`, `out_avro_wrong_enumerator_after_deploy`, `out_avro_added_field_is_incompatible`, `times_in_two_units` and `time_loses_nanoseconds`.
+
 ## The finders' scripts of earlier releases
 
 351 were run at e961e5d9, on a machine with a load of 50 to 100. These failed, besides those that could not judge 0.7.0 either:
@@ -50,5 +63,3 @@ All others were judged as strict as before, or stricter. Nobody has read the las
 | `clients/broker_loses_two_seconds` | The manual had lost that limit, and has it again |
 | `v060/libraries/full_backlog_after_restore`, `log/moved_claimant_crashes`, `v061/limits/ended_processes_stay`, `gateway/saved_behind_mail` | Each fails in the same way on 0.7.0 under that load |
 | `v060/typescript/many_waiting` | A wait of 6.2 s under that load |
-
-`v070/runtime/broadcast_misses_a_restart` still fails. The broadcast's turn comes between two lives of the process. A second model judged that the manual had promised it the message, and the manual now says what happens.

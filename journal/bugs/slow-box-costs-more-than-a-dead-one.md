@@ -28,6 +28,8 @@ In a storm every backup is behind, and a further copy would only add to the work
 | A loading source | 20 s | 1.2 s |
 | Four stalls of 1 s | 6.6 s | 2.4 s |
 
+The first two ran twice more on the finished code. Beside a build and seven other clusters they broke the bound, with 5.2 and 8.4 s. Beside the gate alone they took 1.9 and 3.1 s.
+
 **Cost.** A spare that is called executes until the named backups have kept up for a second. A disk that keeps stalling may return between its stalls until its replacement is complete, and each return is a change of the map. The loss of a site was not run again on separate machines.
 
 **Tests.** `SlowBoxes.*`.
