@@ -53,7 +53,8 @@ TEST_F(Batches, ARunOfRefusedLinesIsAnsweredAtOnceButNoneBehindALostOne) {
     for (const std::uint64_t number : {1U, 2U, 3U})
         EXPECT_TRUE(is<answer::NotFound>(report(std::to_string(number), number)));
     EXPECT_TRUE(is<answer::Busy>(report("behind a lost one", 5)));
-    const request::Input start{"job/1", producer_id("office"), 1, encode_message(Script{})};
+    const std::string script = encode_message(Script{});
+    const request::Input start{"job/1", producer_id("office"), 1, script};
     EXPECT_TRUE(is<answer::Busy>(rig.ask(start, place(4))));
 }
 
