@@ -32,3 +32,8 @@ An expected failure that passes does not fail the gate. Some bugs show only now 
 The bug no longer did what its name says. Outputs had come to wait for the backups' comparison too, so it let only confirmations out early, which `confirmation-before-commit` plants as well.
 
 We first gave the test four threads. A second model judged that to be a larger budget, and no cure. Now the planted bug skips that wait too, and 8 of the first 95 seeds find it, on one thread as before.
+
+## A new node that passed for an old one
+
+`Divergence.AnEventThatHadRunSendsAgainOnlyIfTheOperatorSaysSo` failed once, and then in 1 of 120 runs: one process never parked. Its handler crashes unless its stack lies within 128 KiB of an old node's. The test starts dozens of new nodes, and one in 13,000 lies that near by chance.
+We first blamed a spare that had fetched its copy after the event. Waiting for the spares left 5 runs of 1,200 that did not end in 20 s. The handler now also looks for `argc` and `argv` at the old stack's start, and 795 runs of 795 passed.

@@ -60,7 +60,10 @@ struct Account {
         const volatile std::int64_t zero = 0;
         const auto here = reinterpret_cast<std::uint64_t>(&zero);
         for (const std::uint64_t stack : only.stacks) {
-            if (stack - here < mib / 8) return;
+            if (stack - here >= mib / 8) continue;
+            // One new node in 13,000 has its stack that near by chance. The true start has argc, and then argv.
+            const auto* const start = reinterpret_cast<const volatile std::uint64_t*>(stack);
+            if (start[0] - 1 < 100 && start[1] - stack < mib) return;
         }
         if (only.crashes) total = *reinterpret_cast<volatile std::int64_t*>(zero);
         ctx.send("account/witness", Add{0});
